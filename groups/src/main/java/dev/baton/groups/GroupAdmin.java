@@ -5,8 +5,10 @@ import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.KeyedWrite;
+import dev.baton.groups.adopted.SourceGate;
 import dev.baton.groups.offsets.Committers;
 import dev.baton.groups.offsets.GroupTopicIndex;
 import dev.baton.groups.offsets.OffsetCleaner;
@@ -216,7 +218,8 @@ final class GroupAdmin {
   /** A commit to a new partition leaves no mark in the shard, so only the catalog knows of it. */
   private void sweep() {
     sweeper = scheduler.after(sweepIntervalMs, this::sweep);
-    if (Adoptions.hasGroupsOnKafka(broker.catalog().adoptedKafka())) {
+    AdoptedKafka adopted = broker.catalog().adoptedKafka();
+    if (Adoptions.hasGroupsOnKafka(adopted) || SourceGate.isNeeded(adopted)) {
       return; // A group whose offsets are still being imported would look unused.
     }
     broker

@@ -10,7 +10,10 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.groups.adopted.ImportGate;
+import dev.baton.groups.adopted.ImportedCommits;
+import dev.baton.groups.adopted.OffsetCopies;
 import dev.baton.groups.adopted.PageWriter;
+import dev.baton.groups.adopted.SourceGate;
 import dev.baton.groups.offsets.CommitCollector;
 import dev.baton.groups.offsets.Committers;
 import dev.baton.groups.offsets.GroupTopicIndex;
@@ -94,6 +97,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
   private final TransactionalCommits transactionalCommits;
   private final ImportGate gate;
   private final PageWriter pages;
+  private final SourceGate sourceGate;
 
   /** The requests that wait for the groups to load: at most one for each connection. */
   private final Queue<PendingRequest> early = new ArrayDeque<>(0);
@@ -152,7 +156,10 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
             sweepIntervalMs);
     collector = new CommitCollector(shard, log, topicIndex, this::onIndexDelayed, this::onIndexed);
     gate = new ImportGate(shard, log, this::handle);
-    pages = new PageWriter(broker, log, gate, new ImportedMembers(kafka), committers, sequencer);
+    var imported = new ImportedCommits(broker, log, committers, sequencer);
+    pages = new PageWriter(broker, log, gate, new ImportedMembers(kafka), imported);
+    var copies = new OffsetCopies(broker, log, topicIndex, store, committers, imported);
+    sourceGate = new SourceGate(shard, log, kafka, copies, this::admit);
     transactions.start();
     kafka.load(shard, this::start);
   }
@@ -167,6 +174,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
   private void onIndexed() {
     indexed = true;
     admin.start();
+    sourceGate.start();
     takeUp(awaitingIndex, this::handle);
   }
 
@@ -192,7 +200,9 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
       done.accept(Replies.refused("The group request comes from a newer version of Baton."));
     } else if (call.hasImportPage() && indexed) {
       pages.write(call.getImportPage(), done);
-    } else if (call.hasImportPage()) {
+    } else if (call.hasSource() && indexed) {
+      sourceGate.answer(call.getSource(), done);
+    } else if (call.hasImportPage() || call.hasSource()) {
       done.accept(Replies.of(Status.OVERLOADED, "the shard's groups are loading"));
     } else if (call.hasStartAtEnd() && loaded && !log.isEnded()) {
       starts.onStartAtEnd(call.getStartAtEnd());
@@ -238,15 +248,21 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
         early.add(pending);
       } else if (!indexed && !MEMBERSHIP.contains(pending.call().key())) {
         awaitingIndex.add(pending);
-      } else if (log.isCatalogBehind()) {
-        log.stepWithCurrentCatalog(pending, () -> dispatch(pending));
-      } else {
-        shard.countRequest();
-        log.step(pending, () -> dispatch(pending));
+      } else if (!sourceGate.holds(pending)) {
+        admit(pending);
       }
     } catch (RuntimeException e) {
       // It may have left the term half changed, so it must cost more than the client's connection.
       throw new BrokenInvariant("A group coordinator failed: " + e, e);
+    }
+  }
+
+  private void admit(PendingRequest pending) {
+    if (log.isCatalogBehind()) {
+      log.stepWithCurrentCatalog(pending, () -> dispatch(pending));
+    } else {
+      shard.countRequest();
+      log.step(pending, () -> dispatch(pending));
     }
   }
 
@@ -273,6 +289,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     clock.close();
     membership.close();
     gate.close();
+    sourceGate.close();
     takeUp(awaitingIndex, this::handle);
     takeUpEarlyRequests();
   }
@@ -311,6 +328,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
         call.getFormat() == ClientCall.FORMAT
             && (call.hasTransaction()
                 || call.hasImportPage()
+                || call.hasSource()
                 || call.hasStartAtEnd()
                 || isSupported(call));
     return known ? call : null;

@@ -1,18 +1,22 @@
 package dev.baton.adopt.envoy;
 
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
+import dev.baton.adopt.fence.OriginalAcls;
 import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.survey.BrokerListener;
 import dev.baton.adopt.survey.ServerConfigs;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
+import dev.baton.kafka.admin.Acls;
 import dev.baton.kafka.admin.ForeignSettings;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +30,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ScramMechanism;
-import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 
 /**
@@ -90,13 +93,18 @@ record AccessDifferences(
   private Set<Acl> wantedAcls(Set<Acl> present) {
     var wanted = new LinkedHashSet<Acl>();
     Set<Boolean> ranges = view.matchesRanges();
-    for (var acl : view.image().acls().acls().values()) {
+    Set<Acl> acls =
+        view.image().acls().acls().values().stream()
+            .map(it -> Acls.of(it.toBinding()))
+            .collect(toCollection(LinkedHashSet::new));
+    if (Adoptions.isAsClient(catalog.adoptedKafka())) {
+      Set<String> topics = view.image().topics().topicsByName().keySet();
+      acls = OriginalAcls.forBaton(acls, catalog.adoptedKafka(), topics);
+    }
+    for (Acl acl : acls) {
       // Where the brokers differ, Baton grants only what all of them do.
-      boolean matchesRanges =
-          acl.permissionType() == AclPermissionType.DENY
-              ? ranges.contains(true)
-              : !ranges.contains(false);
-      ForeignSettings.ofAcl(acl.toBinding(), matchesRanges).ifPresent(wanted::add);
+      boolean matchesRanges = acl.getDeny() ? ranges.contains(true) : !ranges.contains(false);
+      ForeignSettings.ofAcl(Acls.bindingOf(acl), matchesRanges).ifPresent(wanted::add);
     }
     boolean allowsAll =
         (configs.isKnown() || configs.hasAuthorizerAnywhere())

@@ -14,6 +14,7 @@ import dev.baton.core.api.GroupShard;
 import dev.baton.core.api.ReadLease;
 import dev.baton.core.api.Reassignments;
 import dev.baton.core.api.Sender;
+import dev.baton.core.api.SourceGroups;
 import dev.baton.core.api.WriteDelays;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.HedgedCommits;
@@ -304,6 +305,16 @@ record NodeBroker(
   @Override
   public void setClientPort(ClientPort port) {
     inquiries.setClientPort(port);
+  }
+
+  @Override
+  public void setSourceGroups(@Nullable SourceGroups groups) {
+    catalog.setSourceGroups(groups);
+  }
+
+  @Override
+  public @Nullable SourceGroups sourceGroups() {
+    return catalog.sourceGroups();
   }
 
   @Override

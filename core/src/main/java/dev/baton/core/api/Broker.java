@@ -225,6 +225,13 @@ public interface Broker extends RealmView {
 
   default void setClientPort(ClientPort port) {}
 
+  default void setSourceGroups(@Nullable SourceGroups groups) {}
+
+  /** Null unless this node is connected to a Kafka as its client. */
+  default @Nullable SourceGroups sourceGroups() {
+    return null;
+  }
+
   /** Asks any node's {@link ClientPort}. One that is out of reach finds nothing. */
   default void askClientPort(int node, ClientInquiry inquiry, Consumer<ClientFinding> done) {
     done.accept(ClientFinding.getDefaultInstance());

@@ -5,6 +5,7 @@ import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.KafkaOracle;
 import dev.baton.core.api.Sender;
+import dev.baton.core.api.SourceGroups;
 import dev.baton.core.api.SourceKafka;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
@@ -167,6 +168,14 @@ public final class CatalogCopy implements Catalog {
   /** Null until this node has connected to a Kafka that is adopted as a client. */
   public @Nullable SourceKafka source() {
     return shared.source;
+  }
+
+  public @Nullable SourceGroups sourceGroups() {
+    return shared.sourceGroups;
+  }
+
+  public void setSourceGroups(@Nullable SourceGroups groups) {
+    shared.sourceGroups = groups;
   }
 
   public void setSource(SourceKafka source) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.api.KafkaOracle;
 import dev.baton.core.api.Sender;
+import dev.baton.core.api.SourceGroups;
 import dev.baton.core.api.SourceKafka;
 import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
@@ -35,6 +36,7 @@ public final class SharedState {
   private long lastTicket;
   KafkaOracle kafka = KafkaOracle.NONE;
   @Nullable SourceKafka source;
+  @Nullable SourceGroups sourceGroups;
 
   public SharedState(Host host, Replicas replicas, Calls calls) {
     this.host = host;

@@ -24,6 +24,9 @@ public final class AdoptedProperties {
   /** How Baton comes to Kafka: as its {@code brokers}, or as a {@code client}. */
   public static final String AS = "adopt.as";
 
+  /** Baton's own on Kafka, where its login has no user name. It stays in the file. */
+  public static final String PRINCIPAL = "adopt.principal";
+
   private static final Set<String> PUBLIC =
       Set.of(FILE, AS, "bootstrap.servers", "bootstrap.controllers", SUPER_USERS, ALLOW_EVERYONE);
 

@@ -4,6 +4,7 @@ import static dev.baton.core.model.CleanupPolicy.SEGMENT_BYTES;
 
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
+import dev.baton.core.proto.GroupOrder;
 import dev.baton.core.proto.ImportState;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
@@ -56,6 +57,7 @@ public final class Adoptions {
   /** Whether some consumer groups have yet to be imported. */
   public static boolean hasGroupsOnKafka(AdoptedKafka kafka) {
     return isUnderWay(kafka)
+        && kafka.getGroupOrder().getKind() != GroupOrder.Kind.ALL_TAKEN
         && kafka.getImportedGroupPartitionsCount() < Math.max(kafka.getGroupPartitions(), 1);
   }
 
@@ -73,6 +75,10 @@ public final class Adoptions {
     AdoptedKafka.Builder next = kafka.toBuilder();
     if (change.hasSetProperties()) {
       next.clearProperties().putAllProperties(change.getSetProperties().getAllMap());
+    } else if (change.hasChangeAclRecord()) {
+      next.setAclRecord(SourceFences.apply(kafka.getAclRecord(), change.getChangeAclRecord()));
+    } else if (change.hasOrderGroups()) {
+      next.setGroupOrder(SourceFences.later(kafka.getGroupOrder(), change.getOrderGroups()));
     } else if (change.getAbandon()) {
       next.setRetired(true).setAbandoned(true).clearProperties();
     } else if (change.hasSetLastDigests() && !kafka.getRetired()) {

@@ -47,7 +47,9 @@ public final class ImportGate {
 
   /** Returns whether it has taken the request, which it then answers or gives to the handler. */
   public boolean holds(PendingRequest pending) {
-    if (!Adoptions.hasGroupsOnKafka(kafka()) || !awaitsImport(pending)) {
+    if (!Adoptions.isJoined(kafka())
+        || !Adoptions.hasGroupsOnKafka(kafka())
+        || !awaitsImport(pending)) {
       return false;
     }
     held.add(pending);
@@ -98,7 +100,7 @@ public final class ImportGate {
         .anyMatch(group -> kafka().getGroupPartitions() == 0 || !isOpen(partitionOf(group)));
   }
 
-  private static Stream<String> groupsOf(ClientCall call) {
+  static Stream<String> groupsOf(ClientCall call) {
     return switch (call.request()) {
       case OffsetFetchRequestData fetch when !fetch.groups().isEmpty() ->
           fetch.groups().stream().map(it -> it.groupId());

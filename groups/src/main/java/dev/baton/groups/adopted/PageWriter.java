@@ -1,30 +1,25 @@
 package dev.baton.groups.adopted;
 
 import dev.baton.core.api.Broker;
-import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Commit;
-import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
-import dev.baton.groups.offsets.Committers;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.proto.ImportPage;
 import dev.baton.groups.proto.ImportedGroup;
 import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.shard.ImportedMembers;
-import dev.baton.groups.shard.Sequencer;
 import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -45,8 +40,7 @@ public final class PageWriter {
   private final ShardLog log;
   private final ImportGate gate;
   private final ImportedMembers members;
-  private final Committers committers;
-  private final Sequencer sequencer;
+  private final ImportedCommits imported;
   private final Set<Integer> busy = new HashSet<>();
 
   public PageWriter(
@@ -54,14 +48,12 @@ public final class PageWriter {
       ShardLog log,
       ImportGate gate,
       ImportedMembers members,
-      Committers committers,
-      Sequencer sequencer) {
+      ImportedCommits imported) {
     this.broker = broker;
     this.log = log;
     this.gate = gate;
     this.members = members;
-    this.committers = committers;
-    this.sequencer = sequencer;
+    this.imported = imported;
   }
 
   public static Request request(ImportPage page) {
@@ -79,16 +71,16 @@ public final class PageWriter {
         broker.call(
             partition,
             Requests.promiseOf(commitOf(group, offset).setLeaderEpoch(-1).build()),
-            gather.part(Replies.then(_ -> {}, it -> failures.add(unstored(partition, it)))));
+            gather.part(
+                Replies.then(
+                    _ -> {}, it -> failures.add(ImportedCommits.unstored(partition, it)))));
       }
     }
     gather.then(() -> done.accept(failures.isEmpty() ? Replies.OK : failures.getFirst()));
   }
 
   private static Commit.Builder commitOf(ImportedGroup group, ImportedGroup.Offset offset) {
-    return Commit.newBuilder()
-        .setGroup(group.getName())
-        .setGeneration(Adoptions.IMPORTED_GENERATION)
+    return ImportedCommits.of(group.getName())
         .setOffset(offset.getOffset())
         .setMetadata(offset.getMetadata());
   }
@@ -119,7 +111,7 @@ public final class PageWriter {
     var gather = new Gather();
     for (ImportedGroup group : page.getGroupsList()) {
       members.add(group);
-      storeOffsets(group, gather, failures::add);
+      storeOffsets(group, gather.part(Replies.then(_ -> {}, failures::add)));
     }
     gather.then(
         () -> {
@@ -132,8 +124,7 @@ public final class PageWriter {
         });
   }
 
-  /** As with any commit, the shard logs the group's topics first. */
-  private void storeOffsets(ImportedGroup group, Gather gather, Consumer<Reply> failed) {
+  private void storeOffsets(ImportedGroup group, Consumer<Reply> done) {
     var commits = new LinkedHashMap<PartitionId, Commit.Builder>();
     for (ImportedGroup.Offset offset : group.getOffsetsList()) {
       PartitionId partition = PartitionId.unpack(offset.getPartition());
@@ -142,22 +133,10 @@ public final class PageWriter {
         commits.put(
             partition,
             commitOf(group, offset)
-                .setToken(sequencer.next())
                 .setLeaderEpoch(knownEpoch(topic, partition, offset.getLeaderEpoch())));
       }
     }
-    long creation = committers.enterTopics(group.getName(), List.copyOf(commits.keySet()));
-    Consumer<Reply> send =
-        _ ->
-            commits.forEach(
-                (partition, commit) ->
-                    broker.call(
-                        partition,
-                        Requests.write(
-                            Entry.newBuilder().setCommit(commit.setGroupCreation(creation))),
-                        gather.part(
-                            Replies.then(_ -> {}, it -> failed.accept(unstored(partition, it))))));
-    log.replyAfterWrites(Replies.OK, gather.part(Replies.then(send, failed)));
+    imported.store(group.getName(), commits, done);
   }
 
   /** Kafka stores any leader epoch, but a partition may refuse one that it never had. */
@@ -166,12 +145,5 @@ public final class PageWriter {
     return route != null && epoch >= topic.getFirstEpoch() && epoch <= route.getLeaderEpoch()
         ? epoch
         : -1;
-  }
-
-  private static Reply unstored(PartitionId partition, Reply reply) {
-    return Replies.of(
-        Status.OVERLOADED,
-        "partition %s does not take a commit: %s %s"
-            .formatted(partition, reply.getStatus(), reply.getReason()));
   }
 }

@@ -250,6 +250,11 @@ public final class Committers {
     pending.doubt(sequencer.next());
   }
 
+  /** Call it once the group's offsets have been imported, which this class does not see. */
+  public void forget(String name) {
+    groups.remove(name);
+  }
+
   public void forgetDeletedTopics(Catalog catalog) {
     for (Group group : groups.values()) {
       group.partitions.keySet().removeIf(partition -> catalog.topic(partition.topic()) == null);

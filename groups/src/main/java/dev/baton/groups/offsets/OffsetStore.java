@@ -16,8 +16,10 @@ import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,8 @@ public final class OffsetStore {
   /** Each group's latest flight, which leads back to the others. */
   private final Map<String, Flight> inFlight = new HashMap<>();
 
+  private final Set<String> closed = new HashSet<>();
+
   public OffsetStore(GroupShard shard, ShardLog log) {
     this.shard = shard;
     this.log = log;
@@ -76,8 +80,21 @@ public final class OffsetStore {
    * request is handed back instead.
    */
   void write(PendingRequest pending, String group, List<? extends Write> writes, Runnable done) {
+    if (closed.contains(group)) {
+      pending.tryLater();
+      return;
+    }
     Origin origin = pending.origin();
     log.afterWrites(pending, () -> send(new Flight(group, done), writes, origin));
+  }
+
+  /** Refuses the group's writes from now on, even those of requests that have begun. */
+  public void close(String group) {
+    closed.add(group);
+  }
+
+  public void reopen(String group) {
+    closed.remove(group);
   }
 
   /**

@@ -262,6 +262,11 @@ public final class KafkaShard {
     return group(name) instanceof ConsumerGroup;
   }
 
+  public boolean hasMembers(String name) {
+    Group group = group(name);
+    return group != null && !group.isEmpty();
+  }
+
   @Nullable Group group(String name) {
     try {
       return members.group(name);

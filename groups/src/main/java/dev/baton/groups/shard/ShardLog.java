@@ -41,6 +41,7 @@ public final class ShardLog {
   public static final ByteString REBUILT_TIME_KEY = ByteString.fromHex("ff19");
   // TransactionRows has ff0f and ff10.
   public static final ByteString IMPORTS_PREFIX = ByteString.fromHex("ff12");
+  public static final ByteString SIDES_PREFIX = ByteString.fromHex("ff1a");
   private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");
 
   private static final Reply LOST = Replies.of(Status.OUTCOME_UNKNOWN);

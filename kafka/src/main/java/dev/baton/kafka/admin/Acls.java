@@ -19,7 +19,7 @@ import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
 
 /** ACLs in Kafka's form and in the catalog's. Bad input is an {@link IllegalArgumentException}. */
-final class Acls {
+public final class Acls {
   private static final String NAME = "\\P{Cntrl}{1,255}";
 
   private Acls() {}
@@ -38,7 +38,7 @@ final class Acls {
     return of(binding);
   }
 
-  static Acl of(AclBinding binding) {
+  public static Acl of(AclBinding binding) {
     ResourcePattern pattern = binding.pattern();
     AccessControlEntry entry = binding.entry();
     return Acl.newBuilder()
@@ -52,7 +52,7 @@ final class Acls {
         .build();
   }
 
-  static AclBinding bindingOf(Acl acl) {
+  public static AclBinding bindingOf(Acl acl) {
     return new AclBinding(
         new ResourcePattern(
             ResourceType.fromCode((byte) acl.getResourceValue()),

@@ -1,0 +1,85 @@
+package dev.baton.adopt.fence;
+
+import dev.baton.adopt.link.KafkaCluster;
+import dev.baton.adopt.link.KafkaRelay;
+import dev.baton.core.api.Adopter;
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.GroupFence;
+import dev.baton.core.api.WriterFence;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.AdoptionChange;
+import dev.baton.core.proto.GroupOrder;
+import dev.baton.core.proto.Reply;
+import dev.baton.groups.adopted.SourceGate;
+import dev.baton.groups.proto.SourceCall;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** One node's fences on Kafka. Create it on the protocol loop. Its links close with the cluster. */
+public final class Fences implements AutoCloseable {
+  private final Broker broker;
+  private final Adopter adopter;
+  private final LinkedGroups coordinators;
+  private final AclFence writers;
+  private final GroupOrders groups;
+
+  public Fences(Broker broker, Adopter adopter, KafkaCluster kafka, Executor loop) {
+    this.broker = broker;
+    this.adopter = adopter;
+    var relay = new KafkaRelay(kafka);
+    coordinators = new LinkedGroups(kafka, relay, loop);
+    broker.setSourceGroups(coordinators);
+    writers =
+        new AclFence(
+            new LinkedAcls(broker, adopter, kafka, relay, loop),
+            broker.scheduler(),
+            new SplittableRandom());
+    groups = new GroupOrders(new Realm(), broker.scheduler()::nowMs);
+  }
+
+  public WriterFence writers() {
+    return writers;
+  }
+
+  public GroupFence groups() {
+    return groups;
+  }
+
+  /** Of a group that this node coordinates, and that has clients on both sides. */
+  public Optional<String> groupTrouble() {
+    return coordinators.firstNote();
+  }
+
+  @Override
+  public void close() {
+    writers.stop();
+    broker.setSourceGroups(null);
+  }
+
+  private final class Realm implements GroupOrders.Sides {
+    @Override
+    public GroupOrder order() {
+      return broker.catalog().adoptedKafka().getGroupOrder();
+    }
+
+    @Override
+    public void order(GroupOrder order, Consumer<Reply> done) {
+      adopter.change(AdoptionChange.newBuilder().setOrderGroups(order).build(), done);
+    }
+
+    @Override
+    public void ask(PartitionId shard, SourceCall.Builder call, Consumer<Reply> done) {
+      call.setCatalogVersion(broker.catalog().version());
+      broker.call(shard, SourceGate.request(call.build()), done);
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> listOnKafka() {
+      return coordinators.list();
+    }
+  }
+}

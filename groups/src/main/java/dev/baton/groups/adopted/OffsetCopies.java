@@ -1,0 +1,226 @@
+package dev.baton.groups.adopted;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.SourceGroups.Failure;
+import dev.baton.core.api.SourceGroups.Position;
+import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.Gather;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.KafkaQuestion;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.offsets.Committers;
+import dev.baton.groups.offsets.GroupTopicIndex;
+import dev.baton.groups.offsets.OffsetStore;
+import dev.baton.groups.proto.GroupTopics;
+import dev.baton.groups.request.TopicIds;
+import dev.baton.groups.shard.ShardLog;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and replaces all of a group's offsets on Baton, while no client can change them. */
+public final class OffsetCopies {
+  private static final int CALLS_AT_A_TIME = 250;
+
+  /**
+   * @param hasClientsCommit whether the last change of any was a client's, and not an import
+   */
+  record Stored(Map<PartitionId, Position> offsets, boolean hasClientsCommit) {}
+
+  private final Broker broker;
+  private final ShardLog log;
+  private final GroupTopicIndex topicIndex;
+  private final OffsetStore store;
+  private final Committers committers;
+  private final ImportedCommits imported;
+
+  public OffsetCopies(
+      Broker broker,
+      ShardLog log,
+      GroupTopicIndex topicIndex,
+      OffsetStore store,
+      Committers committers,
+      ImportedCommits imported) {
+    this.broker = broker;
+    this.log = log;
+    this.topicIndex = topicIndex;
+    this.store = store;
+    this.committers = committers;
+    this.imported = imported;
+  }
+
+  /** Those that may have offsets here. */
+  Set<String> groups() {
+    return topicIndex.groups();
+  }
+
+  /** Takes no more commits of the group, and runs the action once all earlier ones are answered. */
+  void close(String group, Runnable action) {
+    store.close(group);
+    log.afterWrites(null, () -> store.afterCommits(group, action));
+  }
+
+  void open(String group) {
+    committers.forget(group);
+    store.reopen(group);
+  }
+
+  /** It also shuts earlier terms out of the partitions. */
+  void read(String group, Consumer<Stored> done, Consumer<Failure> failed) {
+    GroupTopics entry = topicIndex.of(group);
+    var commits = new LinkedHashMap<PartitionId, Commit>();
+    inSlices(
+        topicIndex.livePartitions(entry),
+        (some, next) -> read(group, some, commits, next),
+        () -> {
+          commits.values().removeIf(it -> it.getGroupCreation() != entry.getCreation());
+          done.accept(storedOf(commits));
+        },
+        failed);
+  }
+
+  private void read(
+      String group, List<PartitionId> some, Map<PartitionId, Commit> into, Consumer<Reply> done) {
+    var failures = new ArrayList<Reply>();
+    var gather = new Gather();
+    for (PartitionId partition : some) {
+      store.read(
+          partition,
+          group,
+          gather.part(
+              Replies.then(
+                  it -> into.put(partition, it.getCommit()),
+                  it -> failures.add(ImportedCommits.unstored(partition, it)))));
+    }
+    gather.then(() -> done.accept(failures.isEmpty() ? Replies.OK : failures.getFirst()));
+  }
+
+  private Stored storedOf(Map<PartitionId, Commit> commits) {
+    var offsets = new LinkedHashMap<PartitionId, Position>();
+    commits.forEach(
+        (partition, it) -> {
+          Topic topic = broker.catalog().topic(partition.topic());
+          if (topic != null && it.hasOffset() && it.getOffset() >= 0) {
+            offsets.put(
+                partition,
+                new Position(topic.getName(), partition.index(), it.getOffset(), it.getMetadata()));
+          }
+        });
+    return new Stored(
+        offsets,
+        commits.values().stream()
+            .anyMatch(it -> it.getGeneration() != Adoptions.IMPORTED_GENERATION));
+  }
+
+  /**
+   * Finds the partitions of Kafka's offsets. It leaves one out only if Kafka has deleted its topic,
+   * and not if the catalog has yet to copy that.
+   */
+  void place(
+      List<Position> theirs, Consumer<Map<PartitionId, Position>> done, Consumer<Failure> failed) {
+    if (theirs.stream().allMatch(it -> partitionOf(it) != null)) {
+      done.accept(placed(theirs));
+    } else {
+      broker.confirmWithKafka(
+          KafkaQuestion.Kind.ALL_COPIED,
+          Replies.then(
+              _ -> done.accept(placed(theirs)),
+              _ -> failed.accept(new Failure("the catalog has yet to copy one of its topics"))));
+    }
+  }
+
+  private Map<PartitionId, Position> placed(List<Position> theirs) {
+    var placed = new LinkedHashMap<PartitionId, Position>();
+    for (Position position : theirs) {
+      PartitionId partition = partitionOf(position);
+      if (partition != null) {
+        placed.put(partition, position);
+      }
+    }
+    return placed;
+  }
+
+  private @Nullable PartitionId partitionOf(Position position) {
+    Topic topic = broker.catalog().topic(position.topic());
+    return topic != null && TopicIds.has(topic, position.partition())
+        ? new PartitionId(topic.getNumber(), position.partition())
+        : null;
+  }
+
+  /** Writes every partition, so that no earlier write can land afterwards. */
+  void replace(
+      String group, Map<PartitionId, Position> wanted, Runnable done, Consumer<Failure> failed) {
+    write(group, partitionsOf(group, wanted), wanted, done, failed);
+  }
+
+  /** Writes only what differs from {@code ours}. */
+  void refresh(
+      String group,
+      Stored ours,
+      Map<PartitionId, Position> wanted,
+      Runnable done,
+      Consumer<Failure> failed) {
+    Set<PartitionId> changed = partitionsOf(group, wanted);
+    changed.removeIf(it -> Objects.equals(ours.offsets().get(it), wanted.get(it)));
+    write(group, changed, wanted, done, failed);
+  }
+
+  private Set<PartitionId> partitionsOf(String group, Map<PartitionId, Position> wanted) {
+    var all = new LinkedHashSet<>(topicIndex.livePartitions(topicIndex.of(group)));
+    all.addAll(wanted.keySet());
+    return all;
+  }
+
+  private void write(
+      String group,
+      Collection<PartitionId> partitions,
+      Map<PartitionId, Position> wanted,
+      Runnable done,
+      Consumer<Failure> failed) {
+    inSlices(
+        List.copyOf(partitions),
+        (some, next) -> {
+          var commits = new LinkedHashMap<PartitionId, Commit.Builder>();
+          some.forEach(it -> commits.put(it, commitOf(group, wanted.get(it))));
+          imported.store(group, commits, next);
+        },
+        done,
+        failed);
+  }
+
+  /** Each side counts its own leader epochs, so none is carried over. */
+  private static Commit.Builder commitOf(String group, @Nullable Position position) {
+    Commit.Builder commit = ImportedCommits.of(group).setLeaderEpoch(-1);
+    return position == null
+        ? commit
+        : commit.setOffset(position.offset()).setMetadata(position.metadata());
+  }
+
+  private static void inSlices(
+      List<PartitionId> all,
+      BiConsumer<List<PartitionId>, Consumer<Reply>> step,
+      Runnable done,
+      Consumer<Failure> failed) {
+    if (all.isEmpty()) {
+      done.run();
+      return;
+    }
+    int count = Math.min(all.size(), CALLS_AT_A_TIME);
+    step.accept(
+        all.subList(0, count),
+        Replies.then(
+            _ -> inSlices(all.subList(count, all.size()), step, done, failed),
+            it -> failed.accept(new Failure(it.getReason()))));
+  }
+}
