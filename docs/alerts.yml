@@ -61,6 +61,14 @@ groups:
           summary: The move has neither changed a phase nor copied a byte for 10 minutes
           action: "`baton move status` says what it waits for."
 
+      - alert: BatonStandbysBehind
+        expr: max by (job) (baton_hold_lag_seconds and baton_ready == 1) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standbys of the hold are {{ $value | humanizeDuration }} behind"
+          action: Going back is not instant, and `baton abandon` would lose that much. Check the link, and the standbys' nodes.
+
       - alert: BatonCopiesStalled
         expr: >
           max by (job) (baton_realm_partitions_moving and baton_move_running == 0) > 0

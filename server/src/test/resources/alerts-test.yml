@@ -117,3 +117,14 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 55m
         exp_samples: [{labels: '{alertname="BatonShortOfRoom"}', value: 1}]
+
+  - name: standbys that stay behind alert, but not a short lag
+    interval: 30s
+    input_series:
+      - {series: 'baton_ready{job="baton",instance="a"}', values: 1x20}
+      - {series: 'baton_hold_lag_seconds{job="baton",instance="a"}', values: 0 30 0x8 37x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 1m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="BatonStandbysBehind"}', value: 1}]

@@ -371,7 +371,8 @@ class OperatingTest {
             8, "a", "", admin, "down", 0, 0, "", "", 4, "", RealmStatus.Load.NONE);
     var lost = new RealmStatus.ClusterStatus("new", "packs", false, 0, List.of(only), "");
     return new Answer(
-        200, new RealmStatus(asked, "serving", 4, List.of(lost), 0, 0, 0, 0, 0, 0, List.of()));
+        200,
+        new RealmStatus(asked, "serving", 4, List.of(lost), 0, 0, 0, 0, 0, 0, List.of(), null));
   }
 
   private static Answer oldClusterAtLevel(int level) {
@@ -380,7 +381,7 @@ class OperatingTest {
             7, "a", "", "", "serving", 0, 0, "", "", level, "", RealmStatus.Load.NONE);
     var old = new RealmStatus.ClusterStatus("old", "segments", false, 7, List.of(only), "");
     return new Answer(
-        200, new RealmStatus(7, "serving", level, List.of(old), 0, 0, 0, 0, 0, 0, List.of()));
+        200, new RealmStatus(7, "serving", level, List.of(old), 0, 0, 0, 0, 0, 0, List.of(), null));
   }
 
   private static Answer trail(Audit.Action... actions) {

@@ -4,6 +4,7 @@ import static dev.baton.server.Loopback.SECRET;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.baton.core.api.HoldLag;
 import dev.baton.core.api.MoveCounts;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator.MoveRequest;
@@ -94,7 +95,7 @@ class AdminClientTest {
                 new MoveStatus.Progress(0, 0, 0, 0, 0, null),
                 List.of(new MoveStatus.Stuck("sealed", "why", "help", 9, 1, List.of("a-0"))),
                 new MoveCounts(1, 2, 3),
-                new MoveStatus.WayBack(1, 2, 3, 4, "a lag")));
+                new MoveStatus.WayBack(1, 2, 3, 4, "a lag", new HoldLag(3, 0, 2_000, 7))));
     assertThat(client.moveStatus()).isEqualTo(first.move);
   }
 

@@ -94,7 +94,7 @@ final class FakeAdminNode implements Operator, AutoCloseable {
     var cluster = new ClusterStatus("old", "packs", false, port, List.of(node), "");
     var problem = new Problem("commandé-0", "a \"cause\"", "");
     return new RealmStatus(
-        port, "serving", 1, List.of(cluster), 5, 6, 9, 7, 8, 0, List.of(problem));
+        port, "serving", 1, List.of(cluster), 5, 6, 9, 7, 8, 0, List.of(problem), null);
   }
 
   @Override

@@ -6,12 +6,14 @@ import static java.util.stream.Collectors.joining;
 
 import dev.baton.cli.console.Table;
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.MissedWrites;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Sizes;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** An inspection, for people. The conclusion comes first, since the tables may be very long. */
 public final class InspectionText {
@@ -23,6 +25,16 @@ public final class InspectionText {
         "Move report, made at %s: %s%s."
             .formatted(report.madeAt(), verdicts(report), leftBehind(report)));
     report.stranded().forEach(clients -> text.add("But " + clients + "."));
+    List<MissedWrites> missed =
+        report.partitions().stream()
+            .filter(it -> !it.handovers().isEmpty())
+            .flatMap(it -> Stream.ofNullable(it.handovers().getLast().missed()))
+            .toList();
+    if (!missed.isEmpty()) {
+      text.add(
+          MissedWrites.summarize(missed)
+              + "\nSurvivors wrote these partitions' seals, so the figures below leave those writes out.");
+    }
     report.totals().forEach(total -> text.add(of(total)));
     report
         .unmoved()

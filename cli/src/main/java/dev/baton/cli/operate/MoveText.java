@@ -1,6 +1,7 @@
 package dev.baton.cli.operate;
 
 import dev.baton.cli.console.Table;
+import dev.baton.core.api.HoldLag;
 import dev.baton.core.api.MoveCounts;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
@@ -153,8 +154,9 @@ public final class MoveText {
     }
     if (back.heldPartitions() > 0) {
       text.add(
-          "Hold: standbys keep %s of %,d partitions, and take all their writes, until %s"
+          "Hold: standbys%s keep %s of %,d partitions until %s"
               .formatted(
+                  back.lag() == null ? "" : " are " + back.lag().describe() + ", and",
                   Sizes.text(back.heldBytes()),
                   back.heldPartitions(),
                   move.terms().hold() ? "baton move release" : "the release reaches them"));
@@ -165,11 +167,19 @@ public final class MoveText {
     if (back.obstacle() != null) {
       return "would wait, as " + back.obstacle();
     }
+    HoldLag lag = back.lag();
+    if (lag != null && lag.lags()) {
+      return "not instant: the standbys must first catch up"
+          + (back.bytesToCopy() > 0 ? ", on about " + Sizes.text(back.bytesToCopy()) : "");
+    }
     if (back.bytesToCopy() < 0) {
       return "not known, as some leaders have not counted";
     }
     if (back.bytesToCopy() > 0) {
       return "copies " + Sizes.text(back.bytesToCopy()) + " of history";
+    }
+    if (lag != null && !lag.keepsUp()) {
+      return "no history to copy, but the standbys may be behind";
     }
     return move.nodesDown().isEmpty()
         ? "instant, with no history to copy"

@@ -30,6 +30,9 @@ public final class StatusText {
     if (realm.moving() > 0) {
       text.add("%,d partitions are moving at full strength".formatted(realm.moving()));
     }
+    if (realm.hold() != null && realm.hold().keepsUp()) {
+      text.add("The standbys of %,d partitions are in step".formatted(realm.hold().partitions()));
+    }
     if (realm.scheduled() > 0) {
       text.add("%,d scheduled messages are pending".formatted(realm.scheduled()));
     }

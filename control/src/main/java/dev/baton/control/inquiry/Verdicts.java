@@ -3,6 +3,7 @@ package dev.baton.control.inquiry;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Inspection.Verdict;
+import dev.baton.core.api.MissedWrites;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Contents;
@@ -153,7 +154,12 @@ final class Verdicts {
   private void judgeLosses(Crossing crossing) {
     String source = crossing.getFrom().getCluster();
     if (crossing.getSalvaged()) {
-      note(Verdict.LOST, "whatever had not been copied from " + source + " was lost with it");
+      note(
+          Verdict.LOST,
+          "whatever had not been copied from "
+              + source
+              + " was lost with it: "
+              + missedAt(crossing).describe());
     }
     if (crossing.getLost().getRecords() + crossing.getLostScheduled() > 0) {
       note(
@@ -161,6 +167,10 @@ final class Verdicts {
           "%s records and %s scheduled messages were lost with %s"
               .formatted(crossing.getLost().getRecords(), crossing.getLostScheduled(), source));
     }
+  }
+
+  private static MissedWrites missedAt(Crossing crossing) {
+    return MissedWrites.of(crossing.getLastWord(), crossing.getSealOffset());
   }
 
   private void note(Verdict of, String flaw) {
@@ -197,7 +207,8 @@ final class Verdicts {
         crossing.getTo().getNodesList(),
         crossing.getSealOffset(),
         contents(crossing.getSealed()),
-        crossing.getScheduled());
+        crossing.getScheduled(),
+        crossing.getSalvaged() ? missedAt(crossing) : null);
   }
 
   private static Inspection.Contents contents(Contents contents) {

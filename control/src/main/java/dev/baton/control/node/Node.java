@@ -47,6 +47,7 @@ import dev.baton.core.health.DiskWatch;
 import dev.baton.core.health.PeerLatencyProbes;
 import dev.baton.core.history.BackgroundPacer;
 import dev.baton.core.history.CatchingUp;
+import dev.baton.core.history.CopyLags;
 import dev.baton.core.history.EarlyCopies;
 import dev.baton.core.history.HistoryPeers;
 import dev.baton.core.history.HistoryRepair;
@@ -169,6 +170,7 @@ public final class Node {
   private final Releases releases;
   private final HistoryReports historyReports;
   private final HistoryRepair historyRepair;
+  private final CopyLags copyLags;
   private final RestartWatch restartWatch;
   private final DataFolder folder;
   private final Scrubber scrubber;
@@ -240,6 +242,7 @@ public final class Node {
     releases = new Releases(host, calls);
     historyReports = new HistoryReports(host);
     restartWatch = new RestartWatch(host, historyReports);
+    copyLags = new CopyLags(host, replicas);
     historyRepair =
         new HistoryRepair(
             host,
@@ -274,7 +277,7 @@ public final class Node {
             new DiskReporter(host, replicas, catalog, counter),
             new ReplicaInspector(host, replicas, historyRepair, pacer),
             new StatsCollector(host, replicas, calls, usage, counter),
-            new Salvager(host, replicas, checkpointer, ports.folder(), compaction),
+            new Salvager(host, replicas, checkpointer, ports.folder(), compaction, copyLags),
             new CensusAnswer(host, replicas));
 
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
@@ -364,6 +367,7 @@ public final class Node {
       staleRoutes.start();
       services.start();
       writeWaits.start();
+      copyLags.start();
       var pace = new NodePace(host, pacer);
       var queues = new OwnQueues(host.directory(), host.scheduler(), host.journal(), host.store());
       probes.onInterval(
@@ -602,6 +606,7 @@ public final class Node {
         case HISTORY_REPLY -> historyPeers.onReply(from, message.getHistoryReply());
         case HISTORY_HELD -> releases.onHeld(from, partition, message.getLeg());
         case HISTORY_REPORT -> historyReports.onReport(from, message.getHistoryReport());
+        case LAG_NOTICE -> copyLags.onNotice(message.getLagNotice());
         case HISTORY_COPIED ->
             earlyCopies.onCopied(host, from, partition, message.getHistoryCopied());
         case OFFER_REPORT -> compactions.onReport(from, partition, message.getOfferReport());

@@ -138,12 +138,11 @@ final class Abandonment {
 
   private Losses lossesOf(RecoveryPlan plan) {
     plan.partitions()
-        .forEach(
-            it -> losses.add(new Losses.Loss(it.partition(), Kind.LATEST_WRITES, it.atRisk())));
+        .forEach(it -> losses.add(Losses.Loss.of(it.partition(), Kind.LATEST_WRITES, it.atRisk())));
     String rest =
         "all that only %s has, which is listed once these are recovered. Run 'baton recover' afterwards"
             .formatted(lost);
-    losses.add(new Losses.Loss(Losses.UNKNOWN_PARTITIONS, Kind.EVERYTHING, rest));
+    losses.add(Losses.Loss.of(Losses.UNKNOWN_PARTITIONS, Kind.EVERYTHING, rest));
     return new Losses(
         lost,
         false,
@@ -294,7 +293,7 @@ final class Abandonment {
     String detail =
         "if these nodes are on snapshots, all that moved to %s since: none has heard it since its own start"
             .formatted(lost);
-    losses.add(new Losses.Loss(Losses.UNKNOWN_PARTITIONS, Kind.EVERYTHING, detail));
+    losses.add(Losses.Loss.of(Losses.UNKNOWN_PARTITIONS, Kind.EVERYTHING, detail));
   }
 
   /** Where what has no copy starts again. A cluster that a move has emptied may be about to go. */
@@ -412,7 +411,7 @@ final class Abandonment {
   }
 
   private void note(Survey.Item item, Kind kind, String detail) {
-    losses.add(new Losses.Loss(item.name(), kind, detail));
+    losses.add(Losses.Loss.of(item.name(), kind, detail));
   }
 
   private List<Integer> survivors() {

@@ -76,7 +76,7 @@ record KafkaAbandonment(
     items.stream().filter(it -> Routes.isOnKafka(it.route())).forEach(it -> losses.add(lossOf(it)));
     if (Adoptions.hasGroupsOnKafka(kafka)) {
       losses.add(
-          new Losses.Loss(
+          Losses.Loss.of(
               "(groups)",
               Kind.EVERYTHING,
               (kafka.getImportedGroupPartitionsCount() == 0
@@ -86,7 +86,7 @@ record KafkaAbandonment(
     }
     if (!kafka.getRetired()) {
       losses.add(
-          new Losses.Loss(
+          Losses.Loss.of(
               Losses.UNKNOWN_PARTITIONS,
               Kind.EVERYTHING,
               "all changes of topics, users and ACLs since Baton last heard from Kafka"));
@@ -99,7 +99,7 @@ record KafkaAbandonment(
     if (upstream.getPhase() == Upstream.Phase.SHADOWING
         && !upstream.hasKafkaLeader()
         && item.route().getLeaderEpoch() == 0) {
-      return new Losses.Loss(item.name(), Kind.EVERYTHING, "was never copied, and starts empty");
+      return Losses.Loss.of(item.name(), Kind.EVERYTHING, "was never copied, and starts empty");
     }
     String copy =
         switch (upstream.getPhase()) {
@@ -108,7 +108,7 @@ record KafkaAbandonment(
               upstream.getCaughtUp() ? "a copy that was near Kafka's end" : "an unfinished copy";
           case PROVED, RETURNED, ADOPTED, UNRECOGNIZED -> "a copy that was changing sides";
         };
-    return new Losses.Loss(item.name(), Kind.LATEST_WRITES, "goes on after a gap, from " + copy);
+    return Losses.Loss.of(item.name(), Kind.LATEST_WRITES, "goes on after a gap, from " + copy);
   }
 
   private List<UnheardNode> nodesOf(AdoptedKafka kafka) {

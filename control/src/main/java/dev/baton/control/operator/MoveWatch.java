@@ -197,7 +197,8 @@ final class MoveWatch {
         counted ? sum(NodeCount::getWayBackBytes) : -1,
         tally.withStandbys,
         tally.withStandbys == 0 ? 0 : sum(NodeCount::getStandbyBytes),
-        tally.kafka.laggingStandbys().orElse(null));
+        tally.kafka.laggingStandbys().orElse(null),
+        tally.hold.lag());
   }
 
   private boolean isMissed(int node) {
@@ -253,6 +254,7 @@ final class MoveWatch {
     final MoveScope back;
     final Obstacles obstacles;
     final KafkaWatch kafka;
+    final HoldTally hold = new HoldTally(host.directory());
     final Map<Phase, Integer> inPhase = new EnumMap<>(Phase.class);
     final List<Survey.Item> withoutQuorum = new ArrayList<>();
     final Set<Integer> returningLeaders = new HashSet<>();
@@ -274,6 +276,7 @@ final class MoveWatch {
         withoutQuorum.add(item);
       }
       withStandbys += item.route().hasStandbys() ? 1 : 0;
+      hold.add(item.route());
       // Kafka is about to delete its copy of such a partition.
       boolean isFinal = scope.move().getWithKafka() && scope.phase(item.route()) == Phase.DRAINING;
       if (back.isToTake(item) && !isFinal && !catalog.content().isRetired(back.move().getTo())) {

@@ -44,6 +44,7 @@ public final class StatusReport {
   private final Map<Integer, Integer> leads = new HashMap<>();
   private final Map<Integer, Integer> seats = new HashMap<>();
   private final NodeLoads loads;
+  private final HoldTally hold;
   private final List<RealmStatus.Problem> unavailable = new ArrayList<>();
   private final List<RealmStatus.Problem> lacking = new ArrayList<>();
   private final List<RealmStatus.Problem> degraded = new ArrayList<>();
@@ -55,6 +56,7 @@ public final class StatusReport {
     this.host = host;
     this.catalog = catalog;
     this.loads = new NodeLoads(host);
+    this.hold = new HoldTally(host.directory());
     this.replication = new Replication(host.directory(), catalog.content());
   }
 
@@ -131,7 +133,8 @@ public final class StatusReport {
                 DiskProblems.warnings(host.directory()))
             .flatMap(List::stream)
             .limit(MAX_PROBLEMS)
-            .toList());
+            .toList(),
+        hold.lag());
   }
 
   private List<RealmStatus.Problem> stranded(Collection<String> clusters) {
@@ -144,6 +147,7 @@ public final class StatusReport {
   public Health examine(Survey.Item item) {
     Route route = item.route();
     leads.merge(route.getLeader(), 1, Integer::sum);
+    hold.add(route);
     List<Integer> lagging = loads.count(route);
     var down = new ArrayList<Integer>();
     var restarted = new ArrayList<Integer>();

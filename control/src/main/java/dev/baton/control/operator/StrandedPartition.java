@@ -7,12 +7,15 @@ import dev.baton.control.salvage.NextLeg;
 import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.core.api.Losses.Kind;
 import dev.baton.core.api.Losses.Loss;
+import dev.baton.core.api.MissedWrites;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Holdings.Copy;
 import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.LastWord;
 import dev.baton.core.proto.Route;
 import dev.baton.core.state.CatalogContent;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -60,6 +63,11 @@ record StrandedPartition(
             .setLeapTimeS(RecoveryJumps.timeS(route, catalog, inventory.agreedClockMs().orElse(0)))
             .setFewUntimedLeaps(RecoveryJumps.hasFewUntimed(catalog))
             .setLeavesGap(true);
+    copies.stream()
+        .filter(Copy::hasLastWord)
+        .map(Copy::getLastWord)
+        .max(Comparator.comparingLong(LastWord::getEndOffset).thenComparingLong(LastWord::getAtMs))
+        .ifPresent(terms::setLastWord);
     long end = best == null ? 0 : best.getCommittedOffset();
     Optional<Copy> stray = inventory.bestStray(route).filter(it -> it.getCommittedOffset() > end);
     List<Integer> holders = copies.stream().map(Copy::getNode).toList();
@@ -113,12 +121,13 @@ record StrandedPartition(
   Loss describe(boolean now) {
     long end = best == null || !item.id().isData() ? 0 : best.getSpansList().getLast().getEnd();
     String next = NextLeg.of(terms).resumeOffset(end) + (now ? "" : " or later");
+    MissedWrites missed = MissedWrites.of(terms.getLastWord(), end);
     String detail;
     if (best != null) {
       String further = terms.getSurveyedCount() > 0 ? ", or further if a store goes further" : "";
       String offsets =
-          ", at offset %s%s, without the latest commits, deletions and scheduled messages; next offset %s"
-              .formatted(end, further, next);
+          ", at offset %s%s, without the latest commits, deletions and scheduled messages; %s; next offset %s"
+              .formatted(end, further, missed.describe(), next);
       detail = "goes on from the copy on node " + chosen + (item.id().isData() ? offsets : "");
     } else if (!holders.isEmpty()) {
       detail =
@@ -131,6 +140,10 @@ record StrandedPartition(
               : "its groups' members must join again";
     }
     Kind kind = holders.isEmpty() ? Kind.EVERYTHING : Kind.LATEST_WRITES;
-    return new Loss(item.name(), kind, detail + transactions);
+    return new Loss(
+        item.name(),
+        kind,
+        detail + transactions,
+        best != null && item.id().isData() ? missed : null);
   }
 }

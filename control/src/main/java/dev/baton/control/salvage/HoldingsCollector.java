@@ -1,5 +1,6 @@
 package dev.baton.control.salvage;
 
+import dev.baton.core.history.CopyLags;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Lists what this node holds, so that the best copy of each partition can be chosen. */
-record HoldingsCollector(Host host, Replicas replicas) {
+record HoldingsCollector(Host host, Replicas replicas, CopyLags lags) {
   /** For each partition. More than an operator's list names. */
   private static final int MAX_OPEN_TRANSACTIONS = 32;
 
@@ -52,6 +53,7 @@ record HoldingsCollector(Host host, Replicas replicas) {
           .forEach(history -> copy.addSpans(span(replica, history)));
       if (replica.id().isData()) {
         addTransactions(replica, copy.setStoresMore(mayStoreMore(replica)));
+        lags.lastWord(replica).ifPresent(copy::setLastWord);
       }
     }
     addFloors(holdings);

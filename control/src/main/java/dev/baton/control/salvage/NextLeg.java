@@ -1,6 +1,7 @@
 package dev.baton.control.salvage;
 
 import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.LastWord;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
@@ -16,6 +17,7 @@ import java.util.Optional;
  * @param former the other nodes that hold history, unless those are the ones that the route names
  * @param timeS that of the leap. See {@link RecoveryJumps}, also for {@code fewUntimedLeaps}
  * @param startsEmpty whether the partition begins where new records do, with no gap before them
+ * @param lastWord what the lost leader last said of the surviving copies, if that is known
  */
 public record NextLeg(
     Route lost,
@@ -23,7 +25,8 @@ public record NextLeg(
     Optional<List<Seats>> former,
     long timeS,
     boolean fewUntimedLeaps,
-    boolean startsEmpty) {
+    boolean startsEmpty,
+    Optional<LastWord> lastWord) {
 
   static NextLeg of(Inquiry.Recover order) {
     return new NextLeg(
@@ -32,7 +35,8 @@ public record NextLeg(
         Optional.of(order.getFormerList()),
         order.getLeapTimeS(),
         order.getFewUntimedLeaps(),
-        /* startsEmpty= */ false);
+        /* startsEmpty= */ false,
+        Optional.empty());
   }
 
   public static NextLeg of(Inquiry.SalvageOrBuilder order) {
@@ -43,7 +47,8 @@ public record NextLeg(
         Optional.empty(),
         order.getLeapTimeS(),
         order.getFewUntimedLeaps(),
-        /* startsEmpty= */ order.getIndex() < 0 && order.getSurveyedCount() == 0);
+        /* startsEmpty= */ order.getIndex() < 0 && order.getSurveyedCount() == 0,
+        Optional.of(order.getLastWord()).filter(_ -> order.hasLastWord()));
   }
 
   /** Where new records begin, given the end of those that are kept. */

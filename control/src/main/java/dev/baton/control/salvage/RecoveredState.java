@@ -9,6 +9,7 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ControlState;
+import dev.baton.core.proto.Crossing;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Gap;
@@ -167,7 +168,9 @@ public final class RecoveredState {
                 before.hasUpstream() ? epoch : RecoveryJumps.epoch(epoch, leaps, timeS));
     order.former().ifPresent(former -> route.clearFormer().addAllFormer(former));
     if (sealed.hasData() && !before.getLeg().getCluster().equals(order.leg().getCluster())) {
-      sealed.getDataBuilder().getCrossingsBuilderList().getLast().setSalvaged(true);
+      Crossing.Builder crossing = sealed.getDataBuilder().getCrossingsBuilderList().getLast();
+      crossing.setSalvaged(true);
+      order.lastWord().ifPresent(crossing::setLastWord);
     }
     return sealed;
   }

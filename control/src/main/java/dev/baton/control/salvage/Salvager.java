@@ -1,6 +1,7 @@
 package dev.baton.control.salvage;
 
 import dev.baton.core.compaction.Resources;
+import dev.baton.core.history.CopyLags;
 import dev.baton.core.leg.Checkpointer;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
@@ -43,6 +44,7 @@ public final class Salvager {
   private final Host host;
   private final Replicas replicas;
   private final Checkpointer checkpointer;
+  private final CopyLags lags;
   private final Strays strays;
   private final Surveys surveys;
   private final ChunkRescues rescues;
@@ -58,7 +60,9 @@ public final class Salvager {
       Replicas replicas,
       Checkpointer checkpointer,
       DataFolder folder,
-      Resources compaction) {
+      Resources compaction,
+      CopyLags lags) {
+    this.lags = lags;
     this.host = host;
     this.replicas = replicas;
     this.checkpointer = checkpointer;
@@ -88,7 +92,7 @@ public final class Salvager {
       done.accept(complied(false));
       return;
     }
-    Holdings.Builder holdings = new HoldingsCollector(host, replicas).take();
+    Holdings.Builder holdings = new HoldingsCollector(host, replicas, lags).take();
     strays.ends(
         ends -> {
           var finding = Finding.newBuilder().setHoldings(holdings.putAllStrayEnds(ends));

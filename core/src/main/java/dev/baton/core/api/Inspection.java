@@ -97,6 +97,7 @@ public record Inspection(
    *
    * @param source the records retained at that moment, which end at the seal offset
    * @param scheduled the scheduled messages that were pending
+   * @param missed set if the source was lost, and a survivor wrote the seal
    */
   public record Handover(
       long leg,
@@ -106,7 +107,8 @@ public record Inspection(
       List<Integer> toNodes,
       long sealOffset,
       Contents source,
-      long scheduled) {}
+      long scheduled,
+      @Nullable MissedWrites missed) {}
 
   /** Some records. Digests are 16 hexadecimal digits, and add up modulo 2^64. */
   public record Contents(long records, long bytes, String digest) {

@@ -46,6 +46,15 @@ public record LoadNote(boolean grave, String what, String why, String remedy) {
       notes.add(plain("Copies and other background work are slowed", "on " + named(yielding)));
     }
     addLags("Members are out of sync", nodes, Load::laggingSeats, notes);
+    HoldLag hold = realm.hold();
+    if (hold != null && !hold.keepsUp()) {
+      notes.add(
+          new LoadNote(
+              false,
+              "Standbys are " + hold.describe(),
+              "going back waits for that, and abandon would lose it",
+              hold.lags() ? "check the link, and the standbys' nodes" : ""));
+    }
     addLags("Former members and standbys are behind", nodes, Load::laggingCopies, notes);
     for (ClusterStatus cluster : realm.clusters()) {
       if (!cluster.handoffsWaitFor().isEmpty()) {

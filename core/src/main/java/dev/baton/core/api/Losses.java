@@ -2,6 +2,7 @@ package dev.baton.core.api;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is left to give up, in order to do without a cluster.
@@ -33,5 +34,15 @@ public record Losses(
     HISTORY
   }
 
-  public record Loss(String partition, Kind kind, String detail) {}
+  /**
+   * What one partition loses.
+   *
+   * @param missed for the latest writes of a user's partition, and all zero if nothing is known of
+   *     them. A node of an earlier release gives none
+   */
+  public record Loss(String partition, Kind kind, String detail, @Nullable MissedWrites missed) {
+    public static Loss of(String partition, Kind kind, String detail) {
+      return new Loss(partition, kind, detail, null);
+    }
+  }
 }

@@ -84,13 +84,15 @@ public record MoveStatus(
    * @param heldPartitions those that have standbys, from any wave
    * @param heldBytes what the standbys that answered keep, before compression
    * @param obstacle what it would wait for, or null
+   * @param lag none without standbys, from an earlier release, or where they are Kafka's
    */
   public record WayBack(
       int partitions,
       long bytesToCopy,
       int heldPartitions,
       long heldBytes,
-      @Nullable String obstacle) {}
+      @Nullable String obstacle,
+      @Nullable HoldLag lag) {}
 
   public int total() {
     return planned + shadowing + sealed + draining + held + released;

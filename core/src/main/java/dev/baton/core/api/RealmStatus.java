@@ -3,6 +3,7 @@ package dev.baton.core.api;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The realm as one node sees it.
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  * @param moving partitions that are sealed or draining at full strength, which is no problem
  * @param problems the first 100 of: nodes of another past, full disks, unavailable partitions,
  *     stranded clients, degraded partitions, and disks that are filling up
+ * @param hold none unless some partition has standbys
  */
 public record RealmStatus(
     int node,
@@ -29,7 +31,8 @@ public record RealmStatus(
     int unavailable,
     int degraded,
     int moving,
-    List<Problem> problems) {
+    List<Problem> problems,
+    @Nullable HoldLag hold) {
 
   public static final int MAX_PROBLEMS = 100;
 
@@ -46,7 +49,8 @@ public record RealmStatus(
         unavailable,
         degraded,
         moving,
-        Stream.concat(first.stream(), problems.stream()).limit(MAX_PROBLEMS).toList());
+        Stream.concat(first.stream(), problems.stream()).limit(MAX_PROBLEMS).toList(),
+        hold);
   }
 
   /**

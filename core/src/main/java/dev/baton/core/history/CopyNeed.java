@@ -27,7 +27,12 @@ enum CopyNeed {
         Stream.concat(Routes.nodes(route.getLeg()).stream(), Routes.otherHolders(route).stream())
             .distinct()
             .filter(node -> node != host.node() && host.directory().isUp(node))
-            .filter(node -> !holders.hears(node) || holders.has(route, node))
+            .filter(
+                node ->
+                    !holders.hears(node)
+                        || holders.has(route, node)
+                        || (Routes.formerNodes(route).contains(node)
+                            && holders.hasEarlierLegs(route, node)))
             .count();
     return liveCopies > 1 ? REPAIR : LAST_COPY;
   }

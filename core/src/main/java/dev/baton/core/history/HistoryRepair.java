@@ -234,7 +234,11 @@ public final class HistoryRepair {
 
   private void reportState(Replica replica, boolean holed) {
     Progress known = progress.get(replica.id());
-    reports.update(replica, !holed && (known == null || !known.atRiskInACrash));
+    boolean flushed = known == null || !known.atRiskInACrash;
+    reports.update(
+        replica,
+        flushed && !holed,
+        flushed && !(holed && Holes.precedeLeg(host.store(), replica.state())));
   }
 
   /** Checks one chunk, unless it may be being filled. */

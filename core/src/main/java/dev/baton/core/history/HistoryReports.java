@@ -35,8 +35,14 @@ public final class HistoryReports {
 
   private enum State {
     WHOLE,
+    /** Not whole, but it has all the history from before the present leg. */
+    BEHIND,
     LACKING,
-    DROPPED
+    DROPPED;
+
+    boolean isShort() {
+      return this == BEHIND || this == LACKING;
+    }
   }
 
   private final Host host;
@@ -96,14 +102,19 @@ public final class HistoryReports {
     return info == null || info.getMaxFeatureLevel() >= FeatureLevel.HISTORY_REPORTS;
   }
 
-  /** {@code stored} is whether a crash would leave the store with all that the state lists. */
-  void update(Replica replica, boolean stored) {
+  /**
+   * @param stored whether a crash would leave the store with all that the state lists
+   * @param storedEarlierLegs the same for the history from before the present leg
+   */
+  void update(Replica replica, boolean stored, boolean storedEarlierLegs) {
     Member named = Routes.member(replica.leg(), host.node());
     if (!stored || (named != null && !named.equals(host.self()))) {
-      set(replica.id(), State.LACKING);
+      set(replica.id(), storedEarlierLegs ? State.BEHIND : State.LACKING);
     } else if (replica.hasCaughtUp()) {
       set(replica.id(), State.WHOLE);
-    } else if (states.get(replica.id()) != State.LACKING) {
+    } else if (states.getOrDefault(replica.id(), State.WHOLE).isShort()) {
+      set(replica.id(), State.BEHIND);
+    } else {
       inDoubtSinceMs.putIfAbsent(replica.id(), host.scheduler().nowMs());
     }
   }
@@ -117,14 +128,14 @@ public final class HistoryReports {
     State before = state == State.DROPPED ? states.remove(partition) : states.put(partition, state);
     if (before != state) {
       unsent.put(partition, state);
-      withdraws |= partition.isData() && before == State.WHOLE && state == State.LACKING;
+      withdraws |= partition.isData() && before == State.WHOLE && state.isShort();
     }
   }
 
   private void withdrawDoubted(long forMs) {
     while (!inDoubtSinceMs.isEmpty()
         && host.scheduler().nowMs() - inDoubtSinceMs.firstEntry().getValue() >= forMs) {
-      set(inDoubtSinceMs.firstEntry().getKey(), State.LACKING);
+      set(inDoubtSinceMs.firstEntry().getKey(), State.BEHIND);
     }
   }
 
@@ -160,6 +171,7 @@ public final class HistoryReports {
         (partition, state) -> {
           switch (state) {
             case WHOLE -> changes.addWhole(partition.packed());
+            case BEHIND -> changes.addLacking(partition.packed()).addBehind(partition.packed());
             case LACKING -> changes.addLacking(partition.packed());
             case DROPPED -> changes.addDropped(partition.packed());
           }

@@ -1,8 +1,11 @@
 package dev.baton.core.history;
 
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.RecordStore;
+import dev.baton.core.proto.Route;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
+import dev.baton.core.state.PartitionState;
 
 /** Where a store lacks what a state lists. */
 public final class Holes {
@@ -25,6 +28,37 @@ public final class Holes {
    */
   public static boolean inRecords(RecordStore store, DataContent data) {
     return data.histories().stream().anyMatch(it -> !it.key().isScheduleLane() && in(store, it));
+  }
+
+  /**
+   * Whether it lacks something from before the present leg. Only the records have an offset for
+   * that, so any other history counts if its start is missing.
+   */
+  static boolean precedeLeg(RecordStore store, PartitionState state) {
+    Route route = state.route();
+    for (History history : state.content().histories()) {
+      long legStart =
+          history.key().equals(Routes.partition(route))
+              ? route.getSealOffset()
+              : history.retainedFrom() + 1;
+      if (firstMissing(store, history, 0) < Math.min(legStart, history.endOffset())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** How many offsets it lacks. */
+  static long count(RecordStore store, History history) {
+    long count = 0;
+    long from = firstMissing(store, history, 0);
+    while (from < history.endOffset()) {
+      long to = Math.min(store.firstHeld(history.key(), from), history.gapAfter(from));
+      to = Math.clamp(to, from + 1, history.endOffset());
+      count += to - from;
+      from = firstMissing(store, history, to);
+    }
+    return count;
   }
 
   public static boolean in(RecordStore store, History history) {

@@ -23,6 +23,7 @@ import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.PartitionState;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +146,14 @@ public final class Replica {
   /** Whether its state lacks no more than the commits that are on their way to it. */
   public boolean hasCaughtUp() {
     return follower.hasCaughtUp();
+  }
+
+  /** How far a node that this replica feeds has confirmed the log. Empty for any other. */
+  public OptionalLong confirmedBy(int node) {
+    Feed feed = feeds.to(node);
+    return feed == null || feed.storedIndex < 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(feed.storedIndex);
   }
 
   /** See {@link Feeds#withheldEntries}. */

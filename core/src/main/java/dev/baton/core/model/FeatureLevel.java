@@ -105,6 +105,9 @@ public final class FeatureLevel {
   /** Kafka can be adopted with a client's credentials alone. */
   public static final int CLIENT_ADOPTION = 13;
 
+  /** A build that has it says how far its standbys are behind, at any level of the realm. */
+  public static final int STANDBY_LAGS = 13;
+
   public static final int LATEST = 13;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

@@ -17,7 +17,8 @@ public final class HistoryHolders {
   /** Topics share this many versions, so that a deleted one leaves nothing behind. */
   private static final int VERSIONS = 4096;
 
-  private record Reported(Member incarnation, LongHashSet whole, LongHashSet lacking) {}
+  private record Reported(
+      Member incarnation, LongHashSet whole, LongHashSet lacking, LongHashSet behind) {}
 
   private final Int2ObjectHashMap<Reported> byNode = new Int2ObjectHashMap<>();
   private final List<Consumer<HistoryReport>> listeners = new ArrayList<>();
@@ -36,7 +37,9 @@ public final class HistoryHolders {
       byNode.remove(node.getNode());
       nodesVersion++;
     } else if (report.getComplete()) {
-      byNode.put(node.getNode(), new Reported(node, new LongHashSet(), new LongHashSet()));
+      byNode.put(
+          node.getNode(),
+          new Reported(node, new LongHashSet(), new LongHashSet(), new LongHashSet()));
       nodesVersion++;
     }
     Reported known = byNode.get(node.getNode());
@@ -44,6 +47,7 @@ public final class HistoryHolders {
       report.getWholeList().forEach(it -> set(known, it, true, false));
       report.getLackingList().forEach(it -> set(known, it, false, true));
       report.getDroppedList().forEach(it -> set(known, it, false, false));
+      known.behind.addAll(report.getBehindList());
     }
     listeners.forEach(listener -> listener.accept(report));
   }
@@ -56,6 +60,12 @@ public final class HistoryHolders {
     }
     return known.whole.contains(route.getPartition())
         || (!known.lacking.contains(route.getPartition()) && showsWhole(route, node));
+  }
+
+  /** The same for the history from before the present leg, which is what a handoff copies. */
+  public boolean hasEarlierLegs(Route route, int node) {
+    Reported known = byNode.get(node);
+    return has(route, node) || (known != null && known.behind.contains(route.getPartition()));
   }
 
   /** Whether the node is up, and has said that its replica of that partition is not whole. */
@@ -91,6 +101,7 @@ public final class HistoryHolders {
     return emptyReport(known.incarnation).toBuilder()
         .addAllWhole(known.whole)
         .addAllLacking(known.lacking)
+        .addAllBehind(known.behind)
         .build();
   }
 
@@ -122,6 +133,7 @@ public final class HistoryHolders {
   private void set(Reported known, long partition, boolean whole, boolean lacking) {
     known.whole.remove(partition);
     known.lacking.remove(partition);
+    known.behind.remove(partition);
     if (whole || lacking) {
       (whole ? known.whole : known.lacking).add(partition);
     }

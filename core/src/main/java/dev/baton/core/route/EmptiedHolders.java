@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The partitions of which this node has seen a former member come back on another disk. A route
- * names those only by id, and nothing fills them again.
+ * The partitions of which this node has seen a former member come back on another disk. A restart
+ * forgets them, so they count only for nodes that have not said what they hold.
  */
 final class EmptiedHolders {
   private final Map<Integer, Long> disks = new HashMap<>();

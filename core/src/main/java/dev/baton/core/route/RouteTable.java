@@ -1,5 +1,6 @@
 package dev.baton.core.route;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
@@ -8,6 +9,7 @@ import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
@@ -88,12 +90,33 @@ public final class RouteTable {
   }
 
   /**
-   * Until a release, the history is at full strength only while its earlier holders all have it.
+   * Until a release, the history is at full strength only while its earlier holders are up, and all
+   * have it or others make up for them.
    */
   public boolean formerHoldersAreUp(Route route) {
-    return route.getFormerCount() > 0
-        && Routes.formerNodes(route).stream().allMatch(directory::isUp)
-        && !emptied.include(Routes.partition(route));
+    List<Integer> former = Routes.formerNodes(route);
+    if (former.isEmpty() || !former.stream().allMatch(directory::isUp)) {
+      return false;
+    }
+    long intact = former.stream().filter(node -> keepsWhatItHad(route, node)).count();
+    return intact == former.size()
+        || intact
+                + Routes.nodes(route.getLeg()).stream().filter(it -> holders.has(route, it)).count()
+            >= route.getLeg().getMembersCount();
+  }
+
+  /**
+   * A route names a former member only by id, so it takes the node's own word to show that its disk
+   * was not emptied. One that has only just come up has yet to give it.
+   */
+  private boolean keepsWhatItHad(Route route, int node) {
+    NodeInfo info = directory.info(node);
+    if (!holders.hears(node)
+        || (info != null && info.getMaxFeatureLevel() < FeatureLevel.HISTORY_REPORTS)) {
+      return !emptied.include(Routes.partition(route));
+    }
+    boolean stoodIn = route.hasLoan() && !route.getLoan().getOwnersList().contains(node);
+    return stoodIn || holders.hasEarlierLegs(route, node);
   }
 
   public void onChange(Consumer<Route> listener) {

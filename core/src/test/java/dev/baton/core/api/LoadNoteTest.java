@@ -20,7 +20,8 @@ class LoadNoteTest {
                         i + 1, "a", "", "", "serving", 0, 0, "", "", 1, "", loads.get(i)))
             .toList();
     var cluster = new ClusterStatus("old", "packs", false, 1, nodes, handoffsWaitFor);
-    var realm = new RealmStatus(1, "serving", 1, List.of(cluster), 0, 0, 0, 0, 0, 0, List.of());
+    var realm =
+        new RealmStatus(1, "serving", 1, List.of(cluster), 0, 0, 0, 0, 0, 0, List.of(), null);
     return LoadNote.of(realm).stream().map(note -> note.what() + ": " + note.why()).toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.baton.server.monitor;
 
+import dev.baton.core.api.HoldLag;
 import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RealmStatus.NodeStatus;
@@ -262,6 +263,9 @@ final class Metrics {
         "realm.handoffs.held.up",
         "Clusters whose next handoffs wait for a node",
         status -> status.clusters().stream().filter(it -> !it.handoffsWaitFor().isEmpty()).count());
+    hold("lag.seconds", "The age of the oldest write that a standby lacks", it -> it.ms() / 1e3);
+    hold("lag.records", "The records that standbys lack, over all partitions", HoldLag::records);
+    hold("partitions.unmeasured", "Held ones whose lag is not known", HoldLag::unknownPartitions);
     gauge(
         "upgrade.unfinished",
         "Whether a rolling upgrade runs or has halted",
@@ -297,6 +301,10 @@ final class Metrics {
 
   private void stat(String name, String help, ToDoubleFunction<NodeStats> value) {
     gauge(name, help, now -> value.applyAsDouble(now.stats()));
+  }
+
+  private void hold(String name, String help, ToDoubleFunction<HoldLag> value) {
+    status("hold." + name, help, it -> it.hold() == null ? 0 : value.applyAsDouble(it.hold()));
   }
 
   private void status(String name, String help, ToDoubleFunction<RealmStatus> value) {

@@ -5,10 +5,13 @@ import static dev.baton.sim.world.Layout.OLD;
 import static java.util.Comparator.comparingInt;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Inspection.Depth;
 import dev.baton.core.api.Losses;
+import dev.baton.core.api.MissedWrites;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Digests;
@@ -93,6 +96,55 @@ class AbandonStoriesTest extends Stories {
     assertThat(scenario.readAll(partition)).hasSize(21);
     realm.retired(NEW);
     scenario.recover();
+  }
+
+  @Test
+  void theListAndTheReportCountWhatTheStandbysLacked() {
+    start(3, 3);
+    hold();
+    scenario.write(partition, 10);
+    scenario.runFor(2_000);
+    long keptUntilMs = realm.wallClockMs();
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    wires.drop(
+        (_, to, it) -> isOurs(it) && it.hasAppend() && realm.machine(to).cluster().equals(OLD));
+    writeUnchecked("lost", 25);
+    scenario.runFor(20_000);
+
+    List<Losses.Loss> losses = loseAndAbandon(NEW, OLD);
+
+    MissedWrites missed =
+        losses.stream()
+            .filter(it -> it.partition().equals("orders-0"))
+            .findAny()
+            .orElseThrow()
+            .missed();
+    assertThat(missed.records()).isEqualTo(25);
+    assertThat(missed.keptUntilMs()).isBetween(keptUntilMs - 1_500, keptUntilMs + 100);
+    assertThat(missed.describe()).startsWith("at least 25 acknowledged records are lost, from ");
+    scenario.runFor(5_000);
+    assertThat(
+            scenario.inspect(Depth.QUICK).orElseThrow().getFirst().handovers().getLast().missed())
+        .isEqualTo(missed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbysAreSaidToHaveBeenInStepUnlessTheyHaveForgotten(boolean restart) {
+    start(3, 3);
+    hold();
+    scenario.write(partition, 10);
+    scenario.runFor(2_000);
+    realm.cluster(NEW).forEach(Machine::powerOff);
+    if (restart) {
+      realm.cluster(OLD).forEach(Machine::kill);
+      realm.cluster(OLD).forEach(Machine::start);
+    }
+    assertThat(abandonThrough(realm.cluster(OLD), NEW))
+        .filteredOn(it -> it.partition().equals("orders-0"))
+        .singleElement()
+        .extracting(Losses.Loss::detail, STRING)
+        .contains(restart ? "how far the copy was behind is not known" : "the copy was in step");
   }
 
   /** As in a backup that copied the journal first. The log's last chunk is still open. */

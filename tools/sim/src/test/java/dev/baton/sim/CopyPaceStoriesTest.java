@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer.Event;
@@ -108,6 +109,19 @@ class CopyPaceStoriesTest extends OperatorStories {
     scenario.runFor(10_000);
 
     assertThat(readsIn(10_000)).isPositive();
+  }
+
+  @Test
+  void aTargetThatHasRestartedSeesThatAHolderWasEmptied() {
+    moveSlowly();
+    realm.cluster(NEW).forEach(Machine::kill);
+    sources.getFirst().wipe();
+    sources.getFirst().start();
+    realm.cluster(NEW).forEach(Machine::start);
+    scenario.runFor(10_000);
+
+    assertThat(leader().process().status().problems())
+        .contains(new RealmStatus.Problem("orders-0", "history is being copied or checked", ""));
   }
 
   @Test

@@ -3,8 +3,10 @@ package dev.baton.sim;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.api.HoldLag;
 import dev.baton.core.api.LoadNote;
 import dev.baton.core.api.Operator.MoveLimits;
 import dev.baton.core.api.Operator.MoveRequest;
@@ -13,6 +15,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
@@ -24,6 +27,7 @@ import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** One partition takes 1 MB a second or more, and some of its nodes can take less. */
@@ -193,6 +197,49 @@ class CreditStoriesTest extends OperatorStories {
     scenario.runFor(22_000);
 
     assertThat(loadNotes()).anyMatch(it -> it.startsWith("Former members and standbys are behind"));
+  }
+
+  /** Every 3 s they are checked against what they hold: first in the feed, and then as holes. */
+  @Test
+  void theLagOfStandbysIsShownInSecondsAndRecordsUntilTheyHaveCaughtUp() {
+    goOutHeld();
+    write(10);
+    scenario.runFor(3_000);
+    assertThat(status().wayBack().lag()).isEqualTo(new HoldLag(1, 0, 0, 0));
+
+    Wires.Mend narrow = wires.narrow(realm.cluster(NEW), realm.cluster(OLD), HALF / 2);
+    for (int i = 0; i < 10; i++) {
+      scenario.runFor(3_000);
+      RecordStore store = realm.machine(route().getStandbys().getNodes(0)).process().store();
+      long firstLacking = store.firstMissing(partition, acknowledged - 100L * 3 * (i + 1));
+      long lacking =
+          LongStream.range(firstLacking, acknowledged)
+              .filter(it -> store.firstMissing(partition, it) == it)
+              .count();
+      HoldLag lag = status().wayBack().lag();
+      assertThat(lag.records()).isCloseTo(lacking, within(150 + lacking / 10));
+      assertThat(lag.ms()).isCloseTo(10 * (acknowledged - firstLacking), within(2_000L));
+    }
+    assertThat(loadNotes())
+        .anyMatch(it -> it.matches("Standbys are \\d+ s and .* records behind.*"));
+
+    narrow.mend();
+    scenario.runUntil("they are in step", () -> leader().process().status().hold().keepsUp());
+  }
+
+  @Test
+  void standbysThatAreCutOffDoNotKnowTheirLagButTheLeaderDoes() {
+    goOutHeld();
+    write(10);
+    scenario.runFor(3_000);
+
+    wires.cut(realm.cluster(NEW), realm.cluster(OLD));
+    scenario.runFor(40_000);
+
+    HoldLag lag = leader().process().status().hold();
+    assertThat(lag.ms()).isBetween(38_500L, 40_500L);
+    assertThat(lag.records()).isBetween(3_850L, 4_050L);
+    assertThat(realm.machine(1).process().status().hold().unknownPartitions()).isOne();
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.health.PeerLatencyProbes;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -133,6 +134,8 @@ class HoldStoriesTest extends OperatorStories {
 
     scenario.runUntil("the repair", () -> !members().contains(dead) && !route().getUnreleased());
     scenario.write(partition, 5);
+    // A member says that it is whole only with its next batch of reports.
+    scenario.runFor(2 * PeerLatencyProbes.INTERVAL_MS);
 
     assertThat(leader().process().status().problems())
         .map(RealmStatus.Problem::partition)

@@ -5,6 +5,7 @@ import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.Table;
 import dev.baton.cli.operate.Admin;
 import dev.baton.core.api.Losses;
+import dev.baton.core.api.MissedWrites;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.UnheardNode;
 import dev.baton.core.model.Adoptions;
@@ -106,6 +107,20 @@ public final class AbandonCommand extends RealmCommand {
         losses.raisesFeatureLevel()
             ? "\nThis may raise the feature level, after which older builds no longer start."
             : "";
-    return losses.partitions().isEmpty() ? "Nothing is left to lose." : table + level;
+    List<MissedWrites> missed =
+        losses.partitions().stream().flatMap(it -> Stream.ofNullable(it.missed())).toList();
+    String summary = missed.isEmpty() ? "" : "\n" + MissedWrites.summarize(missed);
+    long gapped =
+        losses.partitions().stream()
+            .filter(it -> it.kind() == Losses.Kind.HISTORY)
+            .map(Losses.Loss::partition)
+            .distinct()
+            .count();
+    if (gapped > 0 && !missed.isEmpty()) {
+      summary +=
+          "\n%,d partitions also lose the earlier records that are listed as history."
+              .formatted(gapped);
+    }
+    return losses.partitions().isEmpty() ? "Nothing is left to lose." : table + summary + level;
   }
 }

@@ -8,6 +8,9 @@ export const SLOW_WRITE_MS = 1000;
 export const SLOW_HANDOFF_MS = 250;
 export const RETENTION_DANGER = 0.8;
 
+/** As HoldLag.IN_STEP_MS. */
+export const STANDBY_LAG_MS = 1500;
+
 export const DISK_WARNING_MS = 3_600_000;
 
 const NAMED_GROUPS = 3;

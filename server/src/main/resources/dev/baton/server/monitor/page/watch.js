@@ -23,6 +23,7 @@ import {
   RETENTION_DANGER,
   SLOW_HANDOFF_MS,
   SLOW_WRITE_MS,
+  STANDBY_LAG_MS,
   warnings,
 } from './warnings.js';
 
@@ -130,6 +131,10 @@ function showTile(title, value, note, point, bad = false) {
   context.stroke();
 }
 
+function hideTileUnless(title, shown) {
+  if (tiles.has(title)) tiles.get(title).parts[0].parentNode.hidden = !shown;
+}
+
 function showWaitTiles({status, bucketsMs}) {
   const loads = status.clusters.flatMap((cluster) => cluster.nodes).map((node) => node.load);
   const longestMs = Math.max(0, ...loads.map((load) => load.writeWaitMs)),
@@ -184,6 +189,22 @@ function showTiles({status, vitals}) {
         ? `worst: ${groups[0].group}`
         : 'no group is behind',
     lag,
+  );
+}
+
+function showHoldTile({status: {hold}}) {
+  hideTileUnless('Standbys behind', hold);
+  if (!hold) return;
+  const known = hold.unknownPartitions === 0;
+  const lag = hold.ms >= STANDBY_LAG_MS && duration(hold.ms);
+  showTile(
+    'Standbys behind',
+    known ? lag || 'in step' : lag ? `≥ ${lag}` : '–',
+    known
+      ? `${count(hold.records)} records`
+      : `unknown for ${count(hold.unknownPartitions)} of ${count(hold.partitions)} partitions`,
+    hold.ms,
+    Boolean(lag),
   );
 }
 
@@ -364,6 +385,7 @@ const PARTS = [
   showHeader,
   showWaitTiles,
   showTiles,
+  showHoldTile,
   showDiskTile,
   showWarnings,
   showMap,

@@ -1,0 +1,34 @@
+package dev.baton.core.api;
+
+/**
+ * How far the standbys of a hold are behind. It is what a loss of the other cluster would cost, and
+ * what the way back must first catch up on. Writes of the last half second are not counted.
+ *
+ * @param partitions the users' partitions that have standbys
+ * @param unknownPartitions those whose leader is out of reach, or of a release that does not
+ *     measure
+ * @param ms the age of the oldest write that some standby lacks
+ * @param records those that a standby lacks, added up over the partitions
+ */
+public record HoldLag(int partitions, int unknownPartitions, long ms, long records) {
+  /** A healthy link stays below it. */
+  public static final long IN_STEP_MS = 1_500;
+
+  public boolean lags() {
+    return ms >= IN_STEP_MS;
+  }
+
+  public boolean keepsUp() {
+    return !lags() && unknownPartitions == 0;
+  }
+
+  /** What follows the words "standbys are". */
+  public String describe() {
+    String behind = "%,d s and %,d records behind".formatted(Math.round(ms / 1e3), records);
+    if (unknownPartitions == 0) {
+      return lags() ? behind : "in step";
+    }
+    return (lags() ? "at least " + behind + ", and " : "")
+        + "behind by an unknown amount on %,d partitions".formatted(unknownPartitions);
+  }
+}

@@ -1,0 +1,291 @@
+package dev.baton.core.history;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Slices;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.LagNotice;
+import dev.baton.core.proto.LagSample;
+import dev.baton.core.proto.LastWord;
+import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Route;
+import dev.baton.core.state.History;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures how far a partition's copies on another cluster are behind, twice a second and off the
+ * path of writes. Only operators see the result. See journal/lag-of-a-hold.md.
+ *
+ * <p>A standby can lack records in three places, and one node sees each: the leader what its relay
+ * has not confirmed, the relay what the other standbys have not, and a standby the holes that a
+ * snapshot has left it. Each publishes its part in its state. A leader also tells the relay where
+ * its log ends, so that {@code abandon} can say what was lost with it.
+ */
+public final class CopyLags {
+  private static final long MIN_PERIOD_MS = 500;
+  private static final long MAX_PERIOD_MS = 2_500;
+
+  /** A replica takes about 2 µs, so this is a fiftieth of the loop. */
+  private static final int REPLICAS_PER_MS = 10;
+
+  /**
+   * In one sample, since they cross a link that is already too small. The longest untold go first.
+   */
+  private static final int MAX_NOTICES = 128;
+
+  /** What is kept of one partition. */
+  private static final class Watched {
+    Unconfirmed unconfirmed = new Unconfirmed();
+    @Nullable Leadership term;
+    long toldAtMs;
+
+    /** As a copy: from its leader, until it has caught up with that. */
+    @Nullable LastWord heard;
+
+    /** As a copy: it has had all that was committed until then, by the wall clock. */
+    long completeUntilMs;
+  }
+
+  private record Notice(PartitionId partition, Watched watched, int to, LastWord word) {}
+
+  private final Host host;
+  private final Replicas replicas;
+  private final Map<PartitionId, Watched> watched = new LinkedHashMap<>();
+  private boolean running;
+  private long sampledAtMs;
+
+  public CopyLags(Host host, Replicas replicas) {
+    this.host = host;
+    this.replicas = replicas;
+  }
+
+  public void start() {
+    host.routes().all().forEach(this::onRoute);
+    host.routes().onChange(this::onRoute);
+  }
+
+  public void onNotice(LagNotice notice) {
+    notice
+        .getPartitionsMap()
+        .forEach(
+            (partition, word) -> {
+              Watched known = watched.get(PartitionId.unpack(partition));
+              if (known != null) {
+                known.heard = word;
+              }
+            });
+  }
+
+  /** What the partition's leader last said of this cluster's copies, if it is on another. */
+  public Optional<LastWord> lastWord(Replica replica) {
+    Watched known = watched.get(replica.id());
+    Route route = host.routes().get(replica.id());
+    if (known == null || route == null || route.getLeg().getCluster().equals(host.cluster())) {
+      return Optional.empty();
+    }
+    if (known.heard != null && known.heard.getEndOffset() > replica.state().data().endOffset()) {
+      return Optional.of(known.heard);
+    }
+    LagSample sample = host.directory().lastNodeState(route.getLeader()).getLag();
+    return sample.getAtMs() == 0
+        ? Optional.empty()
+        : Optional.of(
+            LastWord.newBuilder()
+                .setAtMs(sample.getAtMs())
+                .setCompleteUntilMs(sample.getCompleteUntilMs())
+                .build());
+  }
+
+  private void onRoute(Route route) {
+    PartitionId partition = Routes.partition(route);
+    if (!partition.isData() || farNodes(route).isEmpty() || !Routes.names(route, host.node())) {
+      watched.remove(partition);
+      return;
+    }
+    watched.computeIfAbsent(partition, _ -> new Watched());
+    if (!running) {
+      running = true;
+      sampledAtMs = host.scheduler().nowMs();
+      host.scheduler().after(MIN_PERIOD_MS, this::sample);
+    }
+  }
+
+  /** The nodes outside the leg's cluster that follow its log. */
+  private static List<Integer> farNodes(Route route) {
+    if (!route.hasPlanned() && !route.hasStandbys() && route.getFormerCount() == 0) {
+      return List.of();
+    }
+    return Stream.concat(
+            Stream.of(route.getPlanned(), route.getStandbys()), route.getFormerList().stream())
+        .filter(seats -> !seats.getCluster().equals(route.getLeg().getCluster()))
+        .flatMap(seats -> seats.getNodesList().stream())
+        .toList();
+  }
+
+  private void sample() {
+    var pass = new Pass();
+    Slices.run(host.scheduler(), List.copyOf(watched.keySet()).iterator(), pass::add, pass::end);
+  }
+
+  private final class Pass {
+    final long nowMs = host.scheduler().nowMs();
+    final long wallClockMs = host.scheduler().wallClockMs();
+
+    /** An entry is first seen up to this long after its commit. */
+    final long unseenMs = nowMs - sampledAtMs;
+
+    final List<Notice> notices = new ArrayList<>();
+    long lagMs;
+    double records;
+    long completeUntilMs = wallClockMs - unseenMs;
+
+    void add(PartitionId partition) {
+      Replica replica = replicas.get(partition);
+      Watched known = watched.get(partition);
+      if (replica == null || known == null || replica.isDropped()) {
+        if (host.routes().get(partition) == null) {
+          watched.remove(partition);
+        }
+        return;
+      }
+      if (!Objects.equals(known.term, replica.leadership())) {
+        known.term = replica.leadership();
+        known.unconfirmed = new Unconfirmed();
+      }
+      List<Integer> far = farNodes(replica.route());
+      if (known.term != null && !far.isEmpty()) {
+        addAsLeader(replica, known, far);
+      } else if (Routes.isStandby(replica.route(), host.node())) {
+        addAsRelay(replica, known, far);
+        addHoles(replica, known);
+      }
+    }
+
+    void addAsLeader(Replica replica, Watched known, List<Integer> far) {
+      long index = confirmedBy(replica, far).max().orElse(-1);
+      Unconfirmed.Lag lag = measure(replica, known, index);
+      if (lag == null) {
+        return;
+      }
+      long untilMs =
+          known.unconfirmed.hasConfirmedAny()
+              ? wallClockMs - (nowMs - lag.sinceMs()) - unseenMs
+              : 0;
+      completeUntilMs = Math.min(completeUntilMs, untilMs);
+      var word =
+          LastWord.newBuilder()
+              .setAtMs(wallClockMs)
+              .setCompleteUntilMs(untilMs)
+              .setEndOffset(replica.state().data().endOffset())
+              .build();
+      far.stream()
+          .filter(host.directory()::isUp)
+          .findFirst()
+          .ifPresent(relay -> notices.add(new Notice(replica.id(), known, relay, word)));
+    }
+
+    void addAsRelay(Replica replica, Watched known, List<Integer> far) {
+      var _ = measure(replica, known, confirmedBy(replica, far).min().orElse(Long.MAX_VALUE));
+    }
+
+    /** Entries count from the sample after their own, by when a healthy link has confirmed them. */
+    Unconfirmed.@Nullable Lag measure(Replica replica, Watched known, long confirmedIndex) {
+      long endOffset = replica.state().data().endOffset();
+      known.unconfirmed.confirm(confirmedIndex);
+      Unconfirmed.Lag lag = known.unconfirmed.lag(confirmedIndex, endOffset).orElse(null);
+      known.unconfirmed.mark(nowMs, replica.state().index(), endOffset);
+      if (lag != null && replica.route().hasStandbys()) {
+        lagMs = Math.max(lagMs, nowMs - lag.sinceMs());
+        records += lag.records();
+      }
+      return lag;
+    }
+
+    /** Every standby counts its own, so each adds only its share. */
+    void addHoles(Replica replica, Watched known) {
+      History history = replica.state().data().records();
+      long first = Holes.firstMissing(host.store(), history, 0);
+      if (first >= history.endOffset()) {
+        lastWord(replica).ifPresent(word -> known.completeUntilMs = word.getCompleteUntilMs());
+        return;
+      }
+      long appendedMs = appendedAtMs(history, first);
+      boolean isRecent = first >= replica.route().getSealOffset();
+      lagMs =
+          Math.max(lagMs, wallClockMs - Math.max(appendedMs, isRecent ? known.completeUntilMs : 0));
+      records +=
+          Holes.count(host.store(), history)
+              / (double) replica.route().getStandbys().getNodesCount();
+    }
+
+    void end() {
+      sampledAtMs = nowMs;
+      sendNotices();
+      NodeState.Builder state = host.directory().nodeState().toBuilder();
+      running = !watched.isEmpty();
+      if (!running) {
+        host.directory().setNodeState(state.clearLag());
+        return;
+      }
+      host.directory()
+          .setNodeState(
+              state.setLag(
+                  LagSample.newBuilder()
+                      .setHoldLagMs(lagMs)
+                      .setHoldLagRecords((long) Math.ceil(records))
+                      .setAtMs(wallClockMs)
+                      .setCompleteUntilMs(completeUntilMs)));
+      long periodMs = Math.clamp(watched.size() / REPLICAS_PER_MS, MIN_PERIOD_MS, MAX_PERIOD_MS);
+      host.scheduler().after(periodMs, CopyLags.this::sample);
+    }
+
+    void sendNotices() {
+      var byNode = new TreeMap<Integer, LagNotice.Builder>();
+      notices.sort(Comparator.comparingLong(it -> it.watched().toldAtMs));
+      int most = host.scheduler().scale().ofPartitions(MAX_NOTICES);
+      for (Notice notice : notices.subList(0, Math.min(notices.size(), most))) {
+        notice.watched().toldAtMs = nowMs;
+        byNode
+            .computeIfAbsent(notice.to(), _ -> LagNotice.newBuilder())
+            .putPartitions(notice.partition().packed(), notice.word());
+      }
+      byNode.forEach(
+          (node, notice) ->
+              host.peers()
+                  .tellWithNext(node, PeerMessage.newBuilder().setLagNotice(notice).build()));
+    }
+  }
+
+  private static LongStream confirmedBy(Replica replica, List<Integer> nodes) {
+    return nodes.stream().flatMapToLong(node -> replica.confirmedBy(node).stream());
+  }
+
+  /** The writes within a chunk are taken to be even. */
+  private static long appendedAtMs(History history, long offset) {
+    Chunk chunk =
+        history.chunks().stream().filter(it -> it.getEndOffset() > offset).findFirst().orElse(null);
+    if (chunk == null) {
+      return Long.MAX_VALUE;
+    }
+    double before =
+        Math.max(0, offset - chunk.getFirstOffset())
+            / (double) (chunk.getEndOffset() - chunk.getFirstOffset());
+    return chunk.getFirstAppendMs()
+        + (long) (before * (chunk.getLastAppendMs() - chunk.getFirstAppendMs()));
+  }
+}
