@@ -58,16 +58,16 @@ record GroupMember(
 
   private static final int MIN_SESSION_MS = 50_000;
 
-  record Id(String member, int generation) {
+  record Membership(String member, int generation) {
     /** The group without a name can have no members, so it is read and written without one. */
-    static final Id NONE = new Id("", -1);
+    static final Membership NONE = new Membership("", -1);
   }
 
-  CompletableFuture<Id> joinAndSync() {
+  CompletableFuture<Membership> joinAndSync() {
     return join(PROTOCOL, MAX_SESSION_MS).thenCompose(this::sync);
   }
 
-  private CompletableFuture<Id> join(String protocolType, int sessionMs) {
+  private CompletableFuture<Membership> join(String protocolType, int sessionMs) {
     var request =
         new JoinGroupRequestData()
             .setGroupId(group)
@@ -95,12 +95,12 @@ record GroupMember(
               }
               joined.error().maybeThrow();
               return completedFuture(
-                  new Id(joined.data().memberId(), joined.data().generationId()));
+                  new Membership(joined.data().memberId(), joined.data().generationId()));
             });
   }
 
   /** Kafka answers once its log has the membership, and so all commits from before the join. */
-  private CompletableFuture<Id> sync(Id id) {
+  private CompletableFuture<Membership> sync(Membership id) {
     var request =
         new SyncGroupRequestData()
             .setGroupId(group)
@@ -114,14 +114,14 @@ record GroupMember(
    * The heartbeat comes second. It shows that the membership stood during the read, and that the
    * coordinator did not resign, in which Kafka 3 says that a group has no offsets.
    */
-  CompletableFuture<List<Position>> readAs(Id id) {
+  CompletableFuture<List<Position>> readAs(Membership id) {
     var beat =
         new HeartbeatRequestData()
             .setGroupId(group)
             .setGroupInstanceId(INSTANCE_ID)
             .setMemberId(id.member())
             .setGenerationId(id.generation());
-    return id.equals(Id.NONE)
+    return id.equals(Membership.NONE)
         ? read(true)
         : read(true)
             .thenCompose(
@@ -158,7 +158,7 @@ record GroupMember(
     return positions;
   }
 
-  CompletableFuture<?> commitAs(Id id, List<Position> offsets) {
+  CompletableFuture<?> commitAs(Membership id, List<Position> offsets) {
     var topics = new LinkedHashMap<String, OffsetCommitRequestTopic>();
     for (Position it : offsets) {
       topics
@@ -173,7 +173,7 @@ record GroupMember(
     var request =
         new OffsetCommitRequestData()
             .setGroupId(group)
-            .setGroupInstanceId(id.equals(Id.NONE) ? null : INSTANCE_ID)
+            .setGroupInstanceId(id.equals(Membership.NONE) ? null : INSTANCE_ID)
             .setMemberId(id.member())
             .setGenerationIdOrMemberEpoch(id.generation())
             .setTopics(List.copyOf(topics.values()));

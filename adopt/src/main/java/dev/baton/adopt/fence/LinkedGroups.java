@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.apache.kafka.common.internals.Topic.GROUP_METADATA_TOPIC_NAME;
 
-import dev.baton.adopt.fence.GroupMember.Id;
+import dev.baton.adopt.fence.GroupMember.Membership;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaRelay;
@@ -52,7 +52,7 @@ final class LinkedGroups implements SourceGroups {
   private final BitSet busyLanes = new BitSet();
 
   /** Of the groups that this node has held last. Shards bound their number. */
-  private final Map<String, Id> ids = new HashMap<>();
+  private final Map<String, Membership> ids = new HashMap<>();
 
   private final SortedMap<Integer, String> notes = new TreeMap<>();
 
@@ -71,9 +71,9 @@ final class LinkedGroups implements SourceGroups {
   @Override
   public void hold(String group, Consumer<List<Position>> done, Consumer<Failure> failed) {
     if (group.isEmpty()) {
-      ids.put(group, Id.NONE);
+      ids.put(group, Membership.NONE);
     }
-    Id id = ids.get(group);
+    Membership id = ids.get(group);
     tell(
         id == null
             ? join(group)
@@ -108,7 +108,7 @@ final class LinkedGroups implements SourceGroups {
   @Override
   public void commit(
       String group, List<Position> offsets, Runnable done, Consumer<Failure> failed) {
-    Id id = ids.get(group);
+    Membership id = ids.get(group);
     if (id == null) {
       failed.accept(new Failure("this node does not hold it on Kafka"));
     } else {
