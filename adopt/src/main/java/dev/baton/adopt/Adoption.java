@@ -1,23 +1,16 @@
 package dev.baton.adopt;
 
-import dev.baton.adopt.envoy.Envoy;
-import dev.baton.adopt.envoy.Outlook;
 import dev.baton.adopt.envoy.RetiredTopics;
-import dev.baton.adopt.importer.GroupImport;
-import dev.baton.adopt.importer.Importer;
 import dev.baton.adopt.link.KafkaCluster;
-import dev.baton.adopt.link.KafkaRelay;
 import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.link.SettingsWatch;
-import dev.baton.adopt.standby.StandbyPort;
-import dev.baton.adopt.standby.Standbys;
 import dev.baton.adopt.survey.FirstContact;
-import dev.baton.adopt.survey.KafkaSurvey;
 import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Sender;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
@@ -69,7 +62,6 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   private volatile @Nullable Parts parts;
   private long lastHeardMs;
   private String lastFailure = "";
-  private Optional<String> lateChange = Optional.empty();
 
   public Adoption(Broker broker, Adopter adopter, OwnListeners listeners, Executor loop) {
     this.broker = broker;
@@ -137,18 +129,10 @@ public final class Adoption implements KafkaSide, AutoCloseable {
             .setLostController(!lastFailure.isEmpty());
     if (running != null) {
       notes
-          .setConnection(running.kafka.problem().orElse(lastFailure))
-          .setLostController(running.kafka.viewAgeMs() > LOST_AFTER_MS)
-          .addAllSilentBrokers(running.relay.silentBrokers())
-          .setCatalog(running.envoy.refusal());
-      running.importer.laggingStandbys().ifPresent(notes::setStandbys);
-      running.outlook.unfitLogins().ifPresent(notes::setLogins);
-      running.groups.obstacle().ifPresent(notes::setGroups);
-      Optional<String> late = running.outlook.lateChange();
-      if (!late.equals(lateChange)) {
-        late.ifPresent(LOG::warn);
-      }
-      lateChange = late;
+          .setConnection(running.kafka().problem().orElse(lastFailure))
+          .setLostController(running.kafka().viewAgeMs() > LOST_AFTER_MS)
+          .addAllSilentBrokers(running.relay().silentBrokers());
+      running.addNotes(notes);
     }
     adopter.report(notes.build());
   }
@@ -163,9 +147,12 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   private void forgetIfGone(AdoptedKafka wanted) {
     Parts running = parts;
     long nowMs = broker.scheduler().nowMs();
-    if (running == null || running.kafka.problem().isEmpty() || !wanted.getRetired()) {
+    if (running == null || running.kafka().problem().isEmpty() || !wanted.getRetired()) {
       lastHeardMs = nowMs;
-    } else if (nowMs - lastHeardMs > GONE_AFTER_MS) {
+    }
+    // A Kafka of which Baton was only a client sends nobody to it, and needs nothing more.
+    if (wanted.getRetired()
+        && (Adoptions.isAsClient(wanted) || nowMs - lastHeardMs > GONE_AFTER_MS)) {
       lastHeardMs = nowMs;
       adopter.change(
           AdoptionChange.newBuilder()
@@ -177,8 +164,7 @@ public final class Adoption implements KafkaSide, AutoCloseable {
 
   @Override
   public CompletableFuture<ApiMessage> serveFollower(FetchRequestData request) {
-    Parts running = parts;
-    if (running == null) {
+    if (!(parts instanceof BrokerParts running)) {
       return notConnected();
     }
     var answer = new CompletableFuture<ApiMessage>();
@@ -189,12 +175,12 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   @Override
   public CompletableFuture<ApiMessage> relay(ApiMessage request, short version, Sender sender) {
     Parts running = parts;
-    return running == null ? notConnected() : running.relay.send(request, version, sender);
+    return running == null ? notConnected() : running.relay(request, version, sender);
   }
 
   @Override
   public Optional<String> placeholder(Uuid id) {
-    return Optional.ofNullable(parts).flatMap(it -> RetiredTopics.placeholder(it.kafka.view(), id));
+    return asBroker().flatMap(it -> RetiredTopics.placeholder(it.kafka().view(), id));
   }
 
   @Override
@@ -202,9 +188,9 @@ public final class Adoption implements KafkaSide, AutoCloseable {
     return await(
         running ->
             () -> {
-              var topics = new RetiredTopics(running.kafka.view(), broker.catalog());
+              var topics = new RetiredTopics(running.kafka().view(), broker.catalog());
               return !broker.catalog().adoptedKafka().getRetired()
-                  || running.kafka.problem().isPresent()
+                  || running.kafka().problem().isPresent()
                   || names.stream().allMatch(topics::describes);
             });
   }
@@ -214,9 +200,8 @@ public final class Adoption implements KafkaSide, AutoCloseable {
     return await(running -> running.groups.endOfPresentCuts());
   }
 
-  private CompletableFuture<Boolean> await(Function<Parts, BooleanSupplier> condition) {
-    Parts running = parts;
-    if (running == null) {
+  private CompletableFuture<Boolean> await(Function<BrokerParts, BooleanSupplier> condition) {
+    if (!(parts instanceof BrokerParts running)) {
       return CompletableFuture.completedFuture(true);
     }
     var held = new CompletableFuture<Boolean>();
@@ -237,18 +222,22 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   @Override
   public boolean isSilent() {
     Parts running = parts;
-    return running == null || running.relay.isSilent();
+    return running == null || running.relay().isSilent();
   }
 
   @Override
   public @Nullable Endpoint broker(int id, String listener) {
-    return Optional.ofNullable(parts)
-        .map(it -> it.kafka.view())
+    return asBroker()
+        .map(it -> it.kafka().view())
         .map(it -> new KafkaView(it.image(), listeners.counterpartOf(listener, it)).broker(id))
         .map(KafkaView.Broker::node)
         .filter(it -> !it.isEmpty())
         .map(it -> new Endpoint(id, it.host(), it.port(), it.rack()))
         .orElse(null);
+  }
+
+  private Optional<BrokerParts> asBroker() {
+    return parts instanceof BrokerParts it ? Optional.of(it) : Optional.empty();
   }
 
   private static CompletableFuture<ApiMessage> notConnected() {
@@ -268,39 +257,10 @@ public final class Adoption implements KafkaSide, AutoCloseable {
 
   private void reconnect(AdoptedKafka wanted, KafkaSettings with) {
     close();
-    parts = new Parts(wanted, with);
-  }
-
-  private final class Parts {
-    private final KafkaCluster kafka;
-    private final KafkaSurvey survey;
-    private final Outlook outlook;
-    private final Envoy envoy;
-    private final KafkaRelay relay;
-    private final StandbyPort standbyPort;
-    private final Importer importer;
-    private final GroupImport groups;
-
-    Parts(AdoptedKafka adopted, KafkaSettings with) {
-      kafka = new KafkaCluster(with, adopted.getClusterId(), adopted.getListener());
-      survey = new KafkaSurvey(kafka);
-      relay = new KafkaRelay(kafka);
-      var standbys = new Standbys(broker.scheduler());
-      standbyPort = new StandbyPort(broker, standbys);
-      importer = Importer.start(broker, adopter, kafka, standbys, loop);
-      groups = new GroupImport(broker, adopter, kafka, relay, importer);
-      outlook = new Outlook(broker, adopter, kafka, survey, groups::routeOf, listeners, loop);
-      adopter.attach(outlook);
-      envoy = new Envoy(broker, adopter, kafka, outlook, listeners, loop);
-      envoy.start();
-    }
-
-    void close() {
-      envoy.stop();
-      importer.close();
-      groups.close();
-      survey.close();
-      kafka.close();
-    }
+    var kafka = new KafkaCluster(with, wanted.getClusterId(), wanted.getListener());
+    parts =
+        Adoptions.isAsClient(wanted)
+            ? new ClientParts(broker, adopter, kafka, listeners, loop)
+            : new BrokerParts(broker, adopter, kafka, listeners, loop);
   }
 }

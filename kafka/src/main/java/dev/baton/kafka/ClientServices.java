@@ -147,7 +147,7 @@ final class ClientServices implements AutoCloseable {
     AdminApis.addTo(apis, mirror, metadataCache, redirects, detours, shared.adopted());
     AdminApis.addUsersAndAcls(apis, mirror);
     addCoordinatorApis();
-    shared.adopted().ifPresent(kafka -> new AdoptedApis(mirror, kafka).wrap(apis));
+    shared.adopted().ifPresent(kafka -> new AdoptedApis(mirror, metadataCache, kafka).wrap(apis));
     // This comes last, because it guards the APIs that the table has by now.
     this.access =
         new AccessServices(mirror, apis, clients, counters, metadataCache, shared.settings(), loop);

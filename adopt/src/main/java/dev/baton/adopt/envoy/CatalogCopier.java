@@ -1,6 +1,7 @@
 package dev.baton.adopt.envoy;
 
 import dev.baton.adopt.envoy.CatalogDifferences.Change;
+import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Replies;
@@ -9,6 +10,7 @@ import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,31 +22,64 @@ final class CatalogCopier {
 
   private final Broker broker;
   private final Adopter adopter;
+  private final CatalogLag lag;
+  private final Supplier<KafkaView> latest;
+  private KafkaView lastCopied;
+  private boolean hasCopied;
+  private boolean isUpToDate;
   private int inFlight;
   private long nextTryMs;
   private String lastRefusal = "";
 
-  CatalogCopier(Broker broker, Adopter adopter) {
+  CatalogCopier(Broker broker, Adopter adopter, CatalogLag lag, Supplier<KafkaView> latest) {
+    this.lag = lag;
+    this.latest = latest;
+    lastCopied = latest.get();
     this.broker = broker;
     this.adopter = adopter;
     nextTryMs = broker.scheduler().nowMs();
   }
 
-  String lastRefusal() {
-    return lastRefusal;
+  /** Why the catalog does not follow some of Kafka's metadata, or nothing. */
+  String refusal() {
+    return isUpToDate ? lag.doubt().orElse("") : lastRefusal;
   }
 
-  boolean isBusy() {
-    return inFlight > 0 || broker.scheduler().nowMs() < nextTryMs;
+  /** Whether the catalog has had all of some view since this node became the envoy. */
+  boolean hasCopied() {
+    return hasCopied;
+  }
+
+  void standDown() {
+    hasCopied = false;
+  }
+
+  /** Call it at a steady beat. */
+  void copy() {
+    if (inFlight == 0 && broker.scheduler().nowMs() >= nextTryMs) {
+      // Under steady changes the catalog never agrees with the latest view, only with this one.
+      var _ = lag.differences(lastCopied);
+      KafkaView view = latest.get();
+      lastCopied = view;
+      List<Change> changes = lag.differences(view).orElse(List.of());
+      isUpToDate = changes.isEmpty();
+      hasCopied = hasCopied || lag.hasAllOf(view);
+      if (!changes.isEmpty()) {
+        make(changes, view.offsetOnceCopied());
+      }
+    }
   }
 
   /** The offset goes first, so whoever sees one of the changes also sees how new it may be. */
-  void make(List<Change> changes, long metadataOffset) {
+  private void make(List<Change> changes, long metadataOffset) {
     // An envoy that has been paused must not undo what its successor has copied since.
+    long aclVersion = broker.catalog().adoptedKafka().getAclRecord().getVersion();
     Adopter.Copier sender =
         () -> {
           AdoptedKafka now = broker.catalog().adoptedKafka();
-          return now.getMetadataOffset() == metadataOffset && !now.getRetired();
+          return now.getMetadataOffset() == metadataOffset
+              && !now.getRetired()
+              && now.getAclRecord().getVersion() == aclVersion;
         };
     inFlight++;
     adopter.change(

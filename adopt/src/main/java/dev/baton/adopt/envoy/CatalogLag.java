@@ -6,6 +6,7 @@ import dev.baton.adopt.survey.ServerConfigs;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KafkaQuestion.Kind;
+import dev.baton.core.proto.Topic;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.image.MetadataImage;
@@ -28,11 +30,13 @@ final class CatalogLag {
   private final Supplier<KafkaView> latest;
   private final IntSupplier nodesForNewTopics;
   private final boolean haveLogins;
+  private final Predicate<Topic> mayDelete;
 
   /** The offset of the last view of which the catalog had all of that kind. */
   private final Map<Kind, Long> copiedTo = new EnumMap<>(Kind.class);
 
   private List<Object> compared = List.of();
+  private List<Change> found = List.of();
   private List<Change> changes = List.of();
   private Optional<String> doubt = Optional.empty();
 
@@ -42,7 +46,9 @@ final class CatalogLag {
       PolledConfigs configs,
       Supplier<KafkaView> latest,
       IntSupplier nodesForNewTopics,
-      boolean haveLogins) {
+      boolean haveLogins,
+      Predicate<Topic> mayDelete) {
+    this.mayDelete = mayDelete;
     this.scheduler = scheduler;
     this.catalog = catalog;
     this.configs = configs;
@@ -86,10 +92,14 @@ final class CatalogLag {
         List.of(catalog.version(), catalog.featureLevel(), nodes, given, copiedPartsOf(view));
     if (!source.equals(compared)) {
       var differences = new CatalogDifferences(view, given, catalog, nodes, haveLogins);
-      compared = source;
-      changes = differences.next();
+      found = differences.next();
       doubt = differences.doubt();
     }
+    compared = source;
+    changes =
+        found.stream()
+            .filter(it -> !(it instanceof Change.Delete(Topic topic)) || mayDelete.test(topic))
+            .toList();
     for (Kind kind : List.of(Kind.ALL_COPIED, Kind.CONFIGS_COPIED, Kind.REVOCATIONS_COPIED)) {
       if (lacks(kind, view)) {
         copiedTo.computeIfPresent(kind, (_, offset) -> Math.min(offset, view.offset() - 1));
@@ -114,6 +124,7 @@ final class CatalogLag {
         image.scram(),
         image.clientQuotas(),
         view.matchesRanges(),
+        view.polled().map(it -> List.of(it.gone(), it.unreadable())),
         partitions);
   }
 

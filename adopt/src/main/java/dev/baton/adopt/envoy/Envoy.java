@@ -54,9 +54,6 @@ public final class Envoy {
   private Iterator<TopicIdPartition> sweep = Collections.emptyIterator();
   private Cuts cuts;
   private long heartbeatDueMs;
-  private boolean isCopied;
-  private boolean isUpToDate;
-  private KafkaView lastCopied;
   private boolean stopped;
 
   public Envoy(
@@ -74,11 +71,10 @@ public final class Envoy {
     calls = new ControllerCalls(kafka, this::wake);
     registrations =
         new Registrations(kafka, calls, listeners, broker.catalog().realmId(), broker.scheduler());
-    copier = new CatalogCopier(broker, adopter);
+    copier = new CatalogCopier(broker, adopter, outlook.lag(), kafka::view);
     announcer = new TopicAnnouncer(broker, calls);
     KafkaLink probes = kafka.newLink("probe");
     waits = new KafkaWaits(broker.scheduler(), (to, done) -> probe(probes, to, done));
-    lastCopied = kafka.view();
     heartbeatDueMs = broker.scheduler().nowMs();
     cuts = new Cuts(heartbeatDueMs);
   }
@@ -101,7 +97,7 @@ public final class Envoy {
     if (isRetired()) {
       return announcer.obstacle();
     }
-    return isUpToDate ? outlook.lag().doubt().orElse("") : copier.lastRefusal();
+    return copier.refusal();
   }
 
   private boolean isInCharge() {
@@ -138,14 +134,14 @@ public final class Envoy {
     reportWaits();
     if (!isInCharge()) {
       cuts = new Cuts(broker.scheduler().nowMs());
-      isCopied = false;
+      copier.standDown();
       return;
     }
     if (isRetired()) {
       KafkaView view = kafka.view();
       announcer.advance(view, nodes -> registrations.liftCordons(nodes, this::isUp, view));
     } else {
-      copyCatalog();
+      copier.copy();
     }
     speakForNodes();
     if (!sweep.hasNext()) {
@@ -183,22 +179,6 @@ public final class Envoy {
         && move.getState() != Move.State.CANCELLED;
   }
 
-  private void copyCatalog() {
-    if (!copier.isBusy()) {
-      CatalogLag lag = outlook.lag();
-      // Under steady changes the catalog never agrees with the latest view, only with this one.
-      var _ = lag.differences(lastCopied);
-      KafkaView view = kafka.view();
-      lastCopied = view;
-      List<CatalogDifferences.Change> changes = lag.differences(view).orElse(List.of());
-      isUpToDate = changes.isEmpty();
-      isCopied = isCopied || lag.hasAllOf(view);
-      if (!changes.isEmpty()) {
-        copier.make(changes, view.offsetOnceCopied());
-      }
-    }
-  }
-
   /**
    * Kafka sends clients to every registered node. So the first is registered only for a move, and
    * once it knows Kafka's users and ACLs. When all has gone back, Kafka is left as it was found.
@@ -213,7 +193,8 @@ public final class Envoy {
       return;
     }
     boolean isTaking = isTaking(adopter.move());
-    if (registered.isEmpty() && !(isTaking && isCopied && look.objectionToCluster().isEmpty())) {
+    if (registered.isEmpty()
+        && !(isTaking && copier.hasCopied() && outlook.objectionToCluster().isEmpty())) {
       return;
     }
     heartbeatDueMs = nowMs + HEARTBEAT_MS;

@@ -1,16 +1,18 @@
 package dev.baton.adopt.envoy;
 
+import static org.apache.kafka.common.internals.Topic.isInternal;
+
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.link.TopicSearch;
 import dev.baton.adopt.report.LogComparisons;
 import dev.baton.adopt.survey.KafkaSurvey;
-import dev.baton.adopt.survey.LoginObjections;
 import dev.baton.adopt.survey.Objections;
 import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.adopt.survey.ServerConfigs;
 import dev.baton.core.api.Adopter;
+import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.MovePlan;
@@ -43,6 +45,7 @@ import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +96,8 @@ public final class Outlook implements Adopter.KafkaSide {
             configs,
             kafka::view,
             broker.topics()::nodesForNewTopics,
-            listeners.haveLogins());
+            listeners.haveLogins(),
+            this::mayDelete);
     topicSearch = new TopicSearch(kafka);
   }
 
@@ -106,10 +110,21 @@ public final class Outlook implements Adopter.KafkaSide {
     Consumer<Boolean> answer =
         yes -> done.accept(Optional.of(KafkaAnswer.getDefaultInstance()).filter(_ -> yes));
     onLoop(
-        kafka.freshView(),
+        question.getKind() == KafkaQuestion.Kind.REVOCATIONS_COPIED
+            ? kafka.freshButForConfigs()
+            : kafka.freshView(),
         fresh ->
             fresh.ifPresentOrElse(
                 view -> lag.await(question.getKind(), view, answer), () -> answer.accept(false)));
+  }
+
+  private boolean mayDelete(Topic topic) {
+    return !isAsClient()
+        || FrontSteps.of(topic, broker::route).filter(FrontSteps::isDiscarded).isPresent();
+  }
+
+  private boolean isAsClient() {
+    return Adoptions.isAsClient(broker.catalog().adoptedKafka());
   }
 
   private CompletableFuture<KafkaAnswer> findTopics(List<Integer> numbers) {
@@ -202,7 +217,28 @@ public final class Outlook implements Adopter.KafkaSide {
             () ->
                 Optional.of("Kafka's consumer groups are still being imported")
                     .filter(_ -> Adoptions.hasGroupsOnKafka(broker.catalog().adoptedKafka())))
-        .or(() -> view.topicOnOwnBrokers().map(it -> "Kafka's brokers still keep " + it));
+        .or(
+            () ->
+                isAsClient()
+                    ? uncopiedTopic(view)
+                    : view.topicOnOwnBrokers().map(it -> "Kafka's brokers still keep " + it));
+  }
+
+  /** Kafka may hide it, or have made it under the name of one that Baton has kept. */
+  private Optional<String> uncopiedTopic(KafkaView view) {
+    return Stream.concat(
+            view.polled().stream()
+                .flatMap(it -> it.unreadable().keySet().stream())
+                .filter(it -> broker.catalog().topic(it) == null),
+            view.image().topics().topicsById().values().stream()
+                .filter(it -> TopicIds.find(broker.catalog(), it.id()) == null)
+                .map(TopicImage::name))
+        .filter(it -> !isInternal(it))
+        .findFirst()
+        .map(
+            it ->
+                "Baton has no copy of Kafka's topic %s; see baton move plan, or delete it on Kafka"
+                    .formatted(it));
   }
 
   @Override
@@ -215,6 +251,7 @@ public final class Outlook implements Adopter.KafkaSide {
     AdoptedKafka adopted = broker.catalog().adoptedKafka();
     KafkaView view = kafka.view();
     return adopted.getRetired()
+            && !isAsClient()
             && adopted.getPropertiesCount() > 0
             && view.offset() >= adopted.getMetadataOffset()
         ? lateChanges.since(broker.catalog(), view)
@@ -225,6 +262,7 @@ public final class Outlook implements Adopter.KafkaSide {
   public boolean listsOwnBrokers() {
     KafkaView view = kafka.view();
     return kafka.problem().isEmpty()
+        && !isAsClient()
         && !view.liveBrokers().isEmpty()
         && view.topicOnOwnBrokers().isEmpty();
   }
@@ -240,7 +278,7 @@ public final class Outlook implements Adopter.KafkaSide {
 
   @Override
   public Function<PartitionId, Optional<String>> obstacles() {
-    if (kafka.problem().isPresent()) {
+    if (kafka.problem().isPresent() || isAsClient()) {
       return _ -> kafka.problem();
     }
     var look = new Look(new Cuts(0));
@@ -255,11 +293,28 @@ public final class Outlook implements Adopter.KafkaSide {
     KafkaView view = kafka.view();
     AdoptedKafka adopted = broker.catalog().adoptedKafka();
     ServerConfigs given = adopted.getRetired() ? ServerConfigs.UNKNOWN : configs.current(view);
-    return given.isKnown()
-        ? new LoginObjections(view, given, listeners, adopted.getPropertiesMap())
-            .toOwnSettings()
-            .findFirst()
-        : Optional.empty();
+    return given.isKnown() ? objections(view, given).toOwnSettings().findFirst() : Optional.empty();
+  }
+
+  Optional<String> objectionToCluster() {
+    if (broker.scheduler().nowMs() >= checksDueMs) {
+      KafkaView view = kafka.view();
+      ofCluster = objections(view, configs.last(view)).toCluster();
+      checksDueMs = broker.scheduler().nowMs() + CHECKS_INTERVAL_MS;
+    }
+    return ofCluster.stream()
+        .filter(it -> it.result() == MovePlan.Result.BLOCKED)
+        .map(MovePlan.Check::detail)
+        .findFirst();
+  }
+
+  /** Of a fronted partition. Kafka, or the topic, may have changed since the plan. */
+  Optional<String> objectionToCut(Topic topic, Route route) {
+    KafkaView view = kafka.view();
+    int replicas = inKafka(Routes.partition(route)).map(it -> it.replicas().size()).orElse(0);
+    return objectionToCluster()
+        .or(() -> objections(view, configs.last(view)).toTopic(topic).findFirst())
+        .or(() -> adopter.misfit(topic, route, replicas));
   }
 
   CatalogLag lag() {
@@ -316,17 +371,6 @@ public final class Outlook implements Adopter.KafkaSide {
 
     Look(Cuts cuts) {
       this.cuts = cuts;
-    }
-
-    Optional<String> objectionToCluster() {
-      if (broker.scheduler().nowMs() >= checksDueMs) {
-        ofCluster = objections.toCluster();
-        checksDueMs = broker.scheduler().nowMs() + CHECKS_INTERVAL_MS;
-      }
-      return ofCluster.stream()
-          .filter(it -> it.result() == MovePlan.Result.BLOCKED)
-          .map(MovePlan.Check::detail)
-          .findFirst();
     }
 
     /** See {@link TopicCut#due}. A partition of Kafka's internal topics goes by itself. */

@@ -33,6 +33,9 @@ final class PolledConfigs {
   }
 
   ServerConfigs last(KafkaView view) {
+    if (view.polled().isPresent()) {
+      return ServerConfigs.ofInformant(view);
+    }
     Set<Long> epochs = view.liveEpochs();
     if (!asking && (scheduler.nowMs() >= dueMs || !askedEpochs.containsAll(epochs))) {
       asking = true;
@@ -44,7 +47,9 @@ final class PolledConfigs {
   /** Unknown while a broker has started since they were given. */
   ServerConfigs current(KafkaView view) {
     ServerConfigs last = last(view);
-    return askedEpochs.containsAll(view.liveEpochs()) ? last : ServerConfigs.UNKNOWN;
+    return view.polled().isPresent() || askedEpochs.containsAll(view.liveEpochs())
+        ? last
+        : ServerConfigs.UNKNOWN;
   }
 
   private void take(ServerConfigs fresh, Set<Long> epochs) {

@@ -21,6 +21,9 @@ import java.util.function.Consumer;
 
 /** One node's fences on Kafka. Create it on the protocol loop. Its links close with the cluster. */
 public final class Fences implements AutoCloseable {
+  /** The protocol type under which Baton is a member of the groups that it holds on Kafka. */
+  public static final String GROUP_PROTOCOL = GroupMember.PROTOCOL;
+
   private final Broker broker;
   private final Adopter adopter;
   private final LinkedGroups coordinators;

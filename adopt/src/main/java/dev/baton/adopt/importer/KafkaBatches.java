@@ -10,6 +10,7 @@ import dev.baton.kafka.produce.Fingerprint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.UnsupportedForMessageFormatException;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -35,9 +36,16 @@ final class KafkaBatches {
    * acknowledged, and kafkajs may then send other records under their sequences. Without their
    * fingerprints, those would pass for retries. It expands them, which history cannot afford.
    */
-  static List<KafkaBatch> withFingerprints(Records records) {
+  static List<KafkaBatch> withFingerprints(Records records, LongPredicate ofProducer) {
     var batches = new ArrayList<KafkaBatch>();
-    records.batches().forEach(batch -> batches.add(withFingerprint(of(batch), batch)));
+    records
+        .batches()
+        .forEach(
+            batch ->
+                batches.add(
+                    ofProducer.test(batch.producerId())
+                        ? withFingerprint(of(batch), batch)
+                        : of(batch)));
     return batches;
   }
 

@@ -1,5 +1,9 @@
 package dev.baton.adopt.importer;
 
+
+import dev.baton.adopt.importer.KafkaSource.Fetched;
+import dev.baton.adopt.importer.KafkaSource.Wanted;
+import dev.baton.adopt.link.Fetches;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
@@ -28,7 +32,6 @@ import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -39,7 +42,6 @@ import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
@@ -64,18 +66,6 @@ final class LinkedSource implements KafkaSource {
   private static final int MAX_ANSWER_BYTES = 4 << 20;
   private static final long RECONNECT_MS = 50;
   private static final Logger LOG = LoggerFactory.getLogger(LinkedSource.class);
-
-  private record OffsetQuestion(KafkaPartition partition, Bound bound) {
-    ListOffsetsPartition toKafka() {
-      return new ListOffsetsPartition()
-          .setPartitionIndex(partition.index())
-          .setCurrentLeaderEpoch(partition.leaderEpoch())
-          .setTimestamp(
-              bound == Bound.END
-                  ? ListOffsetsRequest.LATEST_TIMESTAMP
-                  : ListOffsetsRequest.EARLIEST_TIMESTAMP);
-    }
-  }
 
   private final RealmView realm;
   private final KafkaCluster cluster;
@@ -178,22 +168,10 @@ final class LinkedSource implements KafkaSource {
           }
         };
     for (Wanted it : wanted) {
-      Uuid topicId = it.partition().topicId();
-      if (request.topics().isEmpty() || !request.topics().getLast().topicId().equals(topicId)) {
-        request.topics().add(new FetchRequestData.FetchTopic().setTopicId(topicId));
-      }
-      request
-          .topics()
-          .getLast()
-          .partitions()
-          .add(
-              new FetchRequestData.FetchPartition()
-                  .setPartition(it.partition().index())
-                  .setCurrentLeaderEpoch(it.partition().leaderEpoch())
-                  .setFetchOffset(it.offset())
-                  .setLastFetchedEpoch(it.lastEpoch())
-                  .setLogStartOffset(it.logStartOffset())
-                  .setPartitionMaxBytes(Copy.IMPORT_BYTES));
+      Fetches.add(request, it.partition(), it.offset(), Copy.IMPORT_BYTES)
+          .setCurrentLeaderEpoch(it.partition().leaderEpoch())
+          .setLastFetchedEpoch(it.lastEpoch())
+          .setLogStartOffset(it.logStartOffset());
     }
     CompletableFuture<List<Fetched>> answer =
         send(link, broker, new FetchRequest.SimpleBuilder(request))
@@ -242,13 +220,12 @@ final class LinkedSource implements KafkaSource {
 
   private void listOffsets(
       int broker, List<OffsetQuestion> asked, Consumer<List<Optional<Long>>> done) {
-    var wanted = new HashMap<TopicPartition, ListOffsetsPartition>();
-    asked.forEach(it -> wanted.put(it.partition().name(), it.toKafka()));
+
     // Only this replica id is answered by a broker that does not lead.
     var request =
         ListOffsetsRequest.Builder.forReplica(
                 ApiKeys.LIST_OFFSETS.latestVersion(false), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
-            .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(wanted));
+            .setTargetTimes(OffsetQuestion.toKafka(asked));
     ask(
         questions,
         broker,
@@ -383,19 +360,9 @@ final class LinkedSource implements KafkaSource {
   }
 
   private List<Fetched> inOrder(Role role, List<Wanted> wanted, FetchResponseData answer) {
-    var parts = new HashMap<Map.Entry<Uuid, Integer>, FetchResponseData.PartitionData>();
-    for (var topic : answer.responses()) {
-      topic
-          .partitions()
-          .forEach(it -> parts.put(Map.entry(topic.topicId(), it.partitionIndex()), it));
-    }
+    var parts = Fetches.partsOf(answer);
     return wanted.stream()
-        .map(
-            it ->
-                read(
-                    role,
-                    it,
-                    parts.get(Map.entry(it.partition().topicId(), it.partition().index()))))
+        .map(it -> read(role, it, parts.apply(it.partition()).orElse(null)))
         .toList();
   }
 
@@ -412,7 +379,9 @@ final class LinkedSource implements KafkaSource {
       Errors.forCode(part.errorCode()).maybeThrow();
       Records records = FetchResponse.recordsOrFail(part);
       List<KafkaBatch> batches =
-          role == Role.CONSUMER ? KafkaBatches.of(records) : KafkaBatches.withFingerprints(records);
+          role == Role.CONSUMER
+              ? KafkaBatches.of(records)
+              : KafkaBatches.withFingerprints(records, _ -> true);
       // Kafka leaves a large batch out of an answer that has another partition's records.
       if (!batches.isEmpty() || wanted.offset() >= part.highWatermark()) {
         complaints.remove(partition.name());

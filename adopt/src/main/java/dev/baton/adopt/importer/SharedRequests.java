@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -24,12 +25,23 @@ final class SharedRequests<Q, A> {
 
   private final Scheduler scheduler;
   private final Function<Q, TopicPartition> subject;
+  private final ToDoubleFunction<Q> share;
   private final Sender<Q, A> sender;
 
   /** A broker is here for as long as a request to it is due or under way. */
   private final Map<Integer, List<Waiter<Q, A>>> waiting = new HashMap<>();
 
   SharedRequests(Scheduler scheduler, Function<Q, TopicPartition> subject, Sender<Q, A> sender) {
+    this(scheduler, subject, _ -> 0, sender);
+  }
+
+  /** A request takes no more once its questions' shares add up to one. */
+  SharedRequests(
+      Scheduler scheduler,
+      Function<Q, TopicPartition> subject,
+      ToDoubleFunction<Q> share,
+      Sender<Q, A> sender) {
+    this.share = share;
     this.subject = subject;
     this.scheduler = scheduler;
     this.sender = sender;
@@ -51,7 +63,12 @@ final class SharedRequests<Q, A> {
     var named = new HashSet<TopicPartition>();
     var sent = new ArrayList<Waiter<Q, A>>();
     var left = new ArrayList<Waiter<Q, A>>();
-    all.forEach(it -> (named.add(subject.apply(it.question())) ? sent : left).add(it));
+    double filled = 0;
+    for (Waiter<Q, A> it : all) {
+      boolean fits = filled < 1 && named.add(subject.apply(it.question()));
+      (fits ? sent : left).add(it);
+      filled += fits ? share.applyAsDouble(it.question()) : 0;
+    }
     waiting.put(broker, left);
     sender.send(
         broker,

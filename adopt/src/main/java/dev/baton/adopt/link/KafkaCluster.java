@@ -74,11 +74,6 @@ public final class KafkaCluster implements AutoCloseable {
     copied = latest;
   }
 
-  /** Where changes of topics and configs are taken: only the controller, if Kafka has ZooKeeper. */
-  public Node controller() {
-    return feed.controller();
-  }
-
   /** Why the view has ceased to follow Kafka, if it has. */
   public Optional<String> problem() {
     return Optional.of(feed.problem()).filter(it -> !it.isEmpty());

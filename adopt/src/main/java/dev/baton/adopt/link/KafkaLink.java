@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientResponse;
@@ -71,6 +72,8 @@ public final class KafkaLink implements AutoCloseable {
   private final Queue<Call> arrived = new ConcurrentLinkedQueue<>();
   private final Set<Call> unanswered = ConcurrentHashMap.newKeySet();
   private final Map<Node, Queue<Call>> unsent = new LinkedHashMap<>();
+  private final Map<Map.Entry<Node, Integer>, Node> aliases = new ConcurrentHashMap<>();
+  private final AtomicInteger lastAlias = new AtomicInteger();
   private volatile boolean closed;
 
   public KafkaLink(String name, Map<String, Object> properties) {
@@ -136,6 +139,20 @@ public final class KafkaLink implements AutoCloseable {
       client.wakeup();
     }
     return answer;
+  }
+
+  /**
+   * The same on one of several connections to the node, since it serves each one's requests in
+   * turn. Kafka's client tells connections apart by their ids, so a link must use only one of these
+   * two methods.
+   */
+  public CompletableFuture<AbstractResponse> send(
+      Node node, int connection, AbstractRequest.Builder<?> request) {
+    return send(
+        aliases.computeIfAbsent(
+            Map.entry(node, connection),
+            _ -> new Node(lastAlias.incrementAndGet(), node.host(), node.port())),
+        request);
   }
 
   @Override

@@ -49,9 +49,20 @@ public final class KafkaRelay {
     ApiKeys key = ApiKeys.forId(request.apiKey());
     var builder = builderOf(request, version, sender);
     return (key.forwardable
-            ? lookUps.findRunning(live).thenCompose(it -> changes.send(it, builder))
+            ? lookUps
+                .findRunning(takersOfChanges(cluster.view()))
+                .thenCompose(it -> changes.send(it, builder))
             : lookUps.ask(live, builder))
         .thenApply(AbstractResponse::data);
+  }
+
+  /** With ZooKeeper only the controller takes them. A KRaft broker names any broker as that. */
+  private static List<Node> takersOfChanges(KafkaView view) {
+    return view.polled()
+        .map(Polled::controller)
+        .filter(it -> !it.isEmpty())
+        .map(List::of)
+        .orElseGet(view::liveBrokers);
   }
 
   /** A link builds the request only as it writes it, however long it has waited for that. */

@@ -28,6 +28,8 @@ import org.apache.kafka.common.utils.Utils;
  */
 public record KafkaSettings(Map<String, String> properties) {
   private static final String CONTROLLER_PREFIX = "controller.";
+  private static final String QUIET_MS = "adopt.quiet.ms";
+  private static final long DEFAULT_QUIET_MS = 60_000;
   private static final String USER = "User:";
 
   /**
@@ -37,6 +39,14 @@ public record KafkaSettings(Map<String, String> properties) {
   public KafkaSettings {
     properties = Map.copyOf(properties);
     nodes(properties, BOOTSTRAP_SERVERS_CONFIG);
+    if (!properties.getOrDefault(QUIET_MS, "1").strip().matches("[1-9][0-9]{0,9}")) {
+      throw new ConfigException(QUIET_MS + " must be a positive number of milliseconds");
+    }
+    try {
+      var _ = AdoptedProperties.isAsClient(properties);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(e.getMessage());
+    }
     if (properties.containsKey(BOOTSTRAP_CONTROLLERS_CONFIG)) {
       nodes(properties, BOOTSTRAP_CONTROLLERS_CONFIG);
     }
@@ -101,7 +111,11 @@ public record KafkaSettings(Map<String, String> properties) {
     return config;
   }
 
-  /** Throws an {@link IllegalArgumentException} if the properties name neither way. */
+  /** For how long a topic must have had no direct writer before it is fenced. */
+  public long quietMs() {
+    return Long.parseLong(properties.getOrDefault(QUIET_MS, "" + DEFAULT_QUIET_MS).strip());
+  }
+
   public boolean isAsClient() {
     return AdoptedProperties.isAsClient(properties);
   }

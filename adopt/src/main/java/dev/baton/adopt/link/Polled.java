@@ -37,7 +37,7 @@ public record Polled(
    * Answers have no place in any log. So a poll takes its offset from the catalog's, and copying it
    * raises that past the offset of every poll that began before, on any node.
    */
-  static long offsetOnceCopied(long offset) {
+  public static long offsetOnceCopied(long offset) {
     return (offset / POLLS + 1) * POLLS;
   }
 }

@@ -20,6 +20,8 @@ final class LogComparison {
   enum Mode {
     /** Their batches must be equal. */
     PLAIN,
+    /** Their records must be, as each side gives a batch its own leader epoch, or producer. */
+    SAME_RECORDS,
     COMPACTED,
     /** Kafka may have compacted its log just ahead of the copy. */
     DOUBTED
@@ -91,7 +93,9 @@ final class LogComparison {
       if (isOnBoth && !item.bytes().equals(requireNonNull(theirs).bytes())) {
         return "Kafka and Baton differ at offset " + offset;
       }
-      if (isAlone && !(side == Side.BATON ? onKafka : onBaton).mayHaveCleaned(offset)) {
+      if (isAlone
+          && (mode == Mode.SAME_RECORDS
+              || !(side == Side.BATON ? onKafka : onBaton).mayHaveCleaned(offset))) {
         return side.aloneHas(offset);
       }
       String wrongOutcome =

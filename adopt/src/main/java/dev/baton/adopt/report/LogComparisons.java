@@ -3,6 +3,7 @@ package dev.baton.adopt.report;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.baton.adopt.link.Fetches;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
@@ -90,13 +91,18 @@ public final class LogComparisons {
       Consumer<Compared> done) {
     Topic topic = broker.catalog().topic(partition.topic());
     boolean isCleaned = topic != null && (CleanupPolicy.compacts(topic) || topic.getWasCompacted());
-    Mode mode = isCleaned ? Mode.COMPACTED : Mode.PLAIN;
+    Mode mode = isCleaned ? Mode.COMPACTED : isAsClient() ? Mode.SAME_RECORDS : Mode.PLAIN;
     start(partition, mode, bytesPerSecond, isWanted, done);
   }
 
   /** The same before a cut, for a copy that Kafka's cleaner may have overtaken. */
   public void check(PartitionId partition, BooleanSupplier isWanted, Consumer<Compared> done) {
     start(partition, Mode.DOUBTED, Long.MAX_VALUE, isWanted, done);
+  }
+
+  /** Then only a leader answers, and only below its high watermark. */
+  private boolean isAsClient() {
+    return kafka.settings().isAsClient();
   }
 
   private void start(
@@ -214,17 +220,11 @@ public final class LogComparisons {
     /** Only this replica id lets a follower answer, and beyond its high watermark. */
     private LogCursor.Page readKafka(Node replica, long offset, long end)
         throws InterruptedException {
-      var wanted =
-          new FetchRequestData.FetchPartition()
-              .setPartition(theirs.index())
-              .setFetchOffset(offset)
-              .setPartitionMaxBytes(PAGE_BYTES);
-      var topic =
-          new FetchRequestData.FetchTopic()
-              .setTopicId(theirs.topicId())
-              .setPartitions(List.of(wanted));
-      var request = new FetchRequestData().setMaxBytes(PAGE_BYTES).setTopics(List.of(topic));
-      request.replicaState().setReplicaId(FetchRequest.FUTURE_LOCAL_REPLICA_ID);
+      var request = new FetchRequestData().setMaxBytes(PAGE_BYTES);
+      Fetches.add(request, theirs, offset, PAGE_BYTES);
+      if (!isAsClient()) {
+        request.replicaState().setReplicaId(FetchRequest.FUTURE_LOCAL_REPLICA_ID);
+      }
       FetchResponseData answer =
           withinQuota(
               (FetchResponseData)
@@ -259,7 +259,9 @@ public final class LogComparisons {
       var request =
           ListOffsetsRequest.Builder.forReplica(
                   ApiKeys.LIST_OFFSETS.latestVersion(false),
-                  ListOffsetsRequest.DEBUGGING_REPLICA_ID)
+                  isAsClient()
+                      ? ListOffsetsRequest.CONSUMER_REPLICA_ID
+                      : ListOffsetsRequest.DEBUGGING_REPLICA_ID)
               .setTargetTimes(List.of(topic));
       var answer = (ListOffsetsResponseData) link.send(replica, request).join().data();
       return answer.topics().getFirst().partitions().getFirst().offset();

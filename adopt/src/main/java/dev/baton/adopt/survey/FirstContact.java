@@ -5,14 +5,17 @@ import static org.apache.kafka.clients.admin.AdminClientConfig.BOOTSTRAP_CONTROL
 
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
+import dev.baton.adopt.link.KafkaPoll;
 import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.link.OpenLogins;
+import dev.baton.adopt.link.Polled;
 import dev.baton.core.proto.AdoptedKafka;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.Admin;
@@ -44,7 +47,8 @@ public record FirstContact(
       FirstContact contact = with(settings, admin, PATIENCE_OF_INIT_MS);
       return AdoptedKafka.newBuilder()
           .setClusterId(contact.clusterId)
-          .setListener(contact.readLog().listener())
+          .setListener((settings.isAsClient() ? contact.pollAll() : contact.readLog()).listener())
+          .setAsClient(settings.isAsClient())
           .putAllProperties(properties)
           .build();
     }
@@ -68,6 +72,30 @@ public record FirstContact(
     }
   }
 
+  /** As a client. */
+  KafkaView poll() {
+    try (var link = new KafkaLink("contact", settings.forBrokers(), patienceMs)) {
+      return new KafkaPoll(List.copyOf(brokers), clusterId, link::send)
+          .take(Polled.Copied.NOTHING, 0, true);
+    } catch (CompletionException e) {
+      throw new KafkaException(
+          "Kafka does not describe itself: %s; Baton needs Kafka 2.8 or later, and must reach its brokers at the addresses that they advertise"
+              .formatted(Answers.why(e)),
+          e);
+    }
+  }
+
+  private KafkaView pollAll() {
+    KafkaView view = poll();
+    view.polled()
+        .flatMap(Polled::unreadableAcls)
+        .ifPresent(
+            why -> {
+              throw new KafkaException(why + ", and run baton check-kafka");
+            });
+    return view;
+  }
+
   /** ZooKeeper's controller gives its orders in requests that KRaft's brokers lack. */
   boolean hasZooKeeper() {
     try (var link = new KafkaLink("contact", settings.forBrokers(), patienceMs / 4)) {
@@ -87,11 +115,11 @@ public record FirstContact(
   KafkaView readLog() throws InterruptedException {
     if (hasZooKeeper()) {
       throw new KafkaException(
-          "Kafka keeps its metadata in ZooKeeper, and Baton joins only KRaft; upgrade it to 3.9, and finish Kafka's migration to KRaft");
+          "Kafka keeps its metadata in ZooKeeper, and Baton joins only KRaft; add adopt.as=client to the file, or upgrade it to 3.9, and finish Kafka's migration to KRaft");
     }
     if (!settings.properties().containsKey(BOOTSTRAP_CONTROLLERS_CONFIG)) {
       throw new KafkaException(
-          "the file has no bootstrap.controllers; add it, with the HOST:PORT of each controller in the brokers' controller.quorum.voters or controller.quorum.bootstrap.servers");
+          "the file has no bootstrap.controllers; add it, with the HOST:PORT of each controller in the brokers' controller.quorum.voters or controller.quorum.bootstrap.servers, or add adopt.as=client if they are out of reach");
     }
     try (var kafka = new KafkaCluster(settings, clusterId, "")) {
       var read = new CompletableFuture<KafkaView>();

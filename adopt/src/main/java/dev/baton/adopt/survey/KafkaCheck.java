@@ -67,7 +67,12 @@ public final class KafkaCheck {
       KafkaSettings settings = KafkaSettings.read(properties);
       try (var _ = new OpenLogins(settings);
           Admin admin = Admin.create(settings.forBrokers())) {
-        check.run(FirstContact.with(settings, admin, PATIENCE_MS), admin);
+        FirstContact contact = FirstContact.with(settings, admin, PATIENCE_MS);
+        if (settings.isAsClient()) {
+          check.runAsClient(contact);
+        } else {
+          check.run(contact, admin);
+        }
       }
     } catch (KafkaException e) {
       check.refuse("connection", String.valueOf(e.getMessage()));
@@ -97,9 +102,13 @@ public final class KafkaCheck {
       if (lacksControllers) {
         configs = new ServerConfigs(configs.brokers(), Map.of(-1, Map.of()));
       }
-      addObjections(view, configs, partitions);
+      Map<String, Map<String, String>> fitting = LoginObjections.fittingListeners(view, configs);
+      addObjections(view, configs, fitting, partitions);
+      addAdvice(view, configs, fitting);
       addOutcome(examine(survey, partitions));
     }
+    unchecked.add(
+        "Whether clients and Kafka's brokers reach the nodes and trust their certificates, and which libraries the clients use. Kafka shows neither.");
     if (!hasLog) {
       checks.removeIf(it -> OF_LOG.contains(it.name()) || OF_CONTROLLERS.contains(it.name()));
       unchecked.add(
@@ -111,6 +120,27 @@ public final class KafkaCheck {
           "none has given its configs; Baton must reach their registered addresses as a super user, and they register only from metadata.version 3.7");
       unchecked.add("Unclean elections and a migration from ZooKeeper, which need those configs.");
     }
+  }
+
+  private void runAsClient(FirstContact contact) {
+    KafkaView view = contact.poll();
+    try (var toBrokers = new KafkaLink("check", contact.settings().forBrokers());
+        var survey = new KafkaSurvey(() -> view, contact.settings(), toBrokers)) {
+      List<KafkaPartition> partitions = partitionsOf(view);
+      // Without a node's settings, its listeners are taken to have logins.
+      addObjections(
+          view,
+          survey.configs().join(),
+          Map.of("clients", Map.of("protocol", "SASL_SSL", "sasl", "SCRAM-SHA-512")),
+          partitions);
+      addOutcome(examine(survey, partitions));
+    }
+    if (own.isEmpty()) {
+      unchecked.add(
+          "The nodes' settings, for want of --config. If Kafka has ACLs, they need a listener with logins.");
+    }
+    unchecked.add(
+        "Which producers write directly to Kafka, which baton move plan says once the copies run.");
   }
 
   /** A survey reads logs for only a few seconds, and the next goes on where it has stopped. */
@@ -135,8 +165,10 @@ public final class KafkaCheck {
   }
 
   private void addObjections(
-      KafkaView view, ServerConfigs configs, List<KafkaPartition> partitions) {
-    Map<String, Map<String, String>> fitting = LoginObjections.fittingListeners(view, configs);
+      KafkaView view,
+      ServerConfigs configs,
+      Map<String, Map<String, String>> fitting,
+      List<KafkaPartition> partitions) {
     // No id is negative, so these stand for any that Kafka does not use.
     List<Integer> ids =
         Stream.concat(own.map(OwnNode::id).stream(), IntStream.iterate(-2, it -> it - 1).boxed())
@@ -152,6 +184,10 @@ public final class KafkaCheck {
     checks.addAll(objections.toCluster());
     checks.add(objections.toTopics(topicsOf(view).map(this::asCopied).toList()));
     checks.add(objections.toReplication(partitions));
+  }
+
+  private void addAdvice(
+      KafkaView view, ServerConfigs configs, Map<String, Map<String, String>> fitting) {
 
     if (!configs.isKnown()) {
       unchecked.add("Logins, limits and defaults, which need those configs.");
@@ -188,8 +224,6 @@ public final class KafkaCheck {
     unchecked.add(
         "Room on disks, in heaps and in the catalog, which baton move plan asks of running nodes. One replica of all has %s, and the groups' offsets take %s of heap."
             .formatted(sum(outcome.bytes().values()), sum(outcome.commitBytes().values())));
-    unchecked.add(
-        "Whether clients and Kafka's brokers reach the nodes and trust their certificates, and which libraries the clients use. Kafka shows neither.");
   }
 
   private static String sum(Collection<Long> bytes) {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 import static org.apache.kafka.common.internals.Topic.GROUP_METADATA_TOPIC_NAME;
 
+import dev.baton.adopt.fence.Fences;
 import dev.baton.adopt.importer.OffsetsLog;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
@@ -76,7 +77,7 @@ public final class KafkaSurvey implements AutoCloseable {
       Map<TopicPartition, Long> commitBytes,
       long unreadLogs) {}
 
-  private record Writer(String topic, KafkaWriter producer) {}
+  private record Writer(String topic, KafkaWriter producer, boolean hasMarker) {}
 
   private final Supplier<KafkaView> latest;
   private final KafkaSettings settings;
@@ -100,6 +101,15 @@ public final class KafkaSurvey implements AutoCloseable {
   /** They lack what {@link ServerConfigs#withDefaultsOf} adds. */
   public CompletableFuture<ServerConfigs> configs() {
     KafkaView view = latest.get();
+    if (view.polled().isPresent()) {
+      ServerConfigs polled = ServerConfigs.ofInformant(view);
+      return configsOf(toBrokers, view.liveBrokers(), _ -> false)
+          .thenApply(
+              all -> {
+                all.given().putAll(polled.brokers());
+                return new ServerConfigs(all.given(), polled.controllers());
+              });
+    }
     List<Node> controllers =
         view.image().cluster().controllers().values().stream().map(this::addressOf).toList();
     return configsOf(toBrokers, view.liveBrokers(), ServerConfigs::isDynamicDefault)
@@ -112,6 +122,9 @@ public final class KafkaSurvey implements AutoCloseable {
   /** What running clients and the partitions' own state have against taking them. */
   public CompletableFuture<Outcome> examine(List<KafkaPartition> taken, long wallClockMs) {
     KafkaView view = latest.get();
+    if (view.polled().isPresent()) {
+      return examineAsClient(view, taken, wallClockMs);
+    }
     var transactions = transactionalIds(view.liveBrokers());
     var groups = groups(view.liveBrokers());
     var commits =
@@ -171,6 +184,89 @@ public final class KafkaSurvey implements AutoCloseable {
                   commits.join().byPartition(),
                   formats.join().unread());
             });
+  }
+
+  /** A broker that refuses a question for want of a right is named by the check of the rights. */
+  private CompletableFuture<Outcome> examineAsClient(
+      KafkaView view, List<KafkaPartition> taken, long wallClockMs) {
+    var transactions = transactionalIds(view.liveBrokers());
+    var groups = groups(view.liveBrokers());
+    var writers = writers(view.liveBrokers(), taken);
+    var formats = oldFormats.among(taken, view);
+    var sizes = sizes(view.liveBrokers());
+    var rights = ClientRights.check(toBrokers, view);
+    return CompletableFuture.allOf(transactions, groups, writers, formats, sizes, rights)
+        .thenApply(
+            _ -> {
+              var checks = new ArrayList<>(rights.join());
+              boolean hasRights = checks.stream().noneMatch(it -> it.result() == Result.BLOCKED);
+              Optional<String> silent =
+                  groups
+                      .join()
+                      .firstMissing()
+                      .or(() -> writers.join().firstMissing().filter(_ -> hasRights));
+              checks.add(
+                  check(
+                      "brokers",
+                      silent.stream(),
+                      "all " + view.liveBrokers().size() + " that are up answer"));
+              if (hasRights) {
+                checks.add(
+                    transactional(
+                            withUnlisted(transactions.join(), writers.join()),
+                            writers.join(),
+                            wallClockMs)
+                        .toTopics());
+                checks.add(
+                    check(
+                        "groups",
+                        unsupported(groups.join()),
+                        "Baton can take all of Kafka's groups"));
+                checks.add(
+                    Check.of(
+                        "members",
+                        Result.WARNING,
+                        withMembers(groups.join()),
+                        "no group has members on Kafka"));
+                checks.add(formats(formats.join()));
+              }
+              checks.add(
+                  Check.of(
+                      "quotas",
+                      Result.WARNING,
+                      droppedQuotas(view),
+                      "Baton enforces the quotas that Kafka shows"));
+              return new Outcome(checks, largest(sizes.join()), Map.of(), formats.join().unread());
+            });
+  }
+
+  /** Kafka 2.8 lists no transactions, and later ones only those that the user may describe. */
+  private static Answers<Map<Long, String>> withUnlisted(
+      Answers<Map<Long, String>> listed, Answers<List<Writer>> writers) {
+    var ids = new HashMap<Long, String>();
+    writers.given().values().stream()
+        .flatMap(List::stream)
+        .filter(Writer::hasMarker)
+        .forEach(it -> ids.put(it.producer().producerId(), "" + it.producer().producerId()));
+    listed
+        .given()
+        .put(-1, ids); // The lowest key, so that the brokers' names replace these numbers.
+    return listed;
+  }
+
+  /** Baton's own membership, by which it holds a group that it has taken, has another type. */
+  private static Stream<String> withMembers(Answers<List<ListedGroup>> groups) {
+    return groups.given().values().stream()
+        .flatMap(List::stream)
+        .filter(
+            it ->
+                !Set.of("Empty", "Dead").contains(it.groupState())
+                    && !it.protocolType().equals(Fences.GROUP_PROTOCOL))
+        .map(
+            it ->
+                "group '%s' still has members on Kafka; point them at Baton, or stop them"
+                    .formatted(it.groupId()))
+        .sorted();
   }
 
   /** Of each partition's largest replica on the brokers that answer. */
@@ -321,7 +417,11 @@ public final class KafkaSurvey implements AutoCloseable {
               Errors.forCode(partition.errorCode()).maybeThrow();
               partition
                   .activeProducers()
-                  .forEach(it -> writers.add(new Writer(topic.name(), new KafkaWriter(it))));
+                  .forEach(
+                      it ->
+                          writers.add(
+                              new Writer(
+                                  topic.name(), new KafkaWriter(it), it.coordinatorEpoch() >= 0)));
             }
           }
           return writers;

@@ -147,18 +147,17 @@ public record LoginObjections(
             when(
                 !own.haveLogins(),
                 "Kafka enforces ACLs, and Baton does so only with logins; give every node a listener with sasl, and the others anonymous=acls"),
-            when(
-                isSet(ALLOW_EVERYONE) && everyone == null,
-                "Kafka sets %s, and shows it to nobody; add that line%s"
-                    .formatted(ALLOW_EVERYONE, REPEAT)),
+            when(isSet(ALLOW_EVERYONE) && everyone == null, hidden(ALLOW_EVERYONE)),
             when(
                 isSet(ALLOW_EVERYONE) && everyone != null && !everyone.equalsIgnoreCase("false"),
                 "Kafka sets %s, and Baton refuses whatever no ACL allows; add ACLs for all that clients use, and remove that line from the brokers"
                     .formatted(ALLOW_EVERYONE)),
-            when(
-                isSet(SUPER_USERS) && !supplied.containsKey(SUPER_USERS),
-                "Kafka sets super.users, and shows it to nobody; add that line" + REPEAT))
+            when(isSet(SUPER_USERS) && !supplied.containsKey(SUPER_USERS), hidden(SUPER_USERS)))
         .flatMap(it -> it);
+  }
+
+  static String hidden(String config) {
+    return "Kafka sets %s, and shows it to nobody; add that line%s".formatted(config, REPEAT);
   }
 
   private boolean isSet(String config) {

@@ -36,6 +36,45 @@ public record Objections(
 
   /** Each stands against every partition. */
   public List<Check> toCluster() {
+    if (view.polled().isEmpty()) {
+      return toJoining();
+    }
+    return List.of(
+        check(
+            "logins",
+            Stream.concat(toOwnSettings(), asClient().toOpenResources()),
+            "clients have the same rights on Baton as on Kafka"),
+        asClient().toUsers(),
+        toDefaults(),
+        toClientLimits());
+  }
+
+  /** The part of {@link #toCluster} that can differ from node to node. */
+  public Stream<String> toOwnSettings() {
+    return view.polled().isPresent() ? asClient().toLogins() : logins().toOwnSettings();
+  }
+
+  private ClientObjections asClient() {
+    return new ClientObjections(
+        view, configs, listeners, catalog.adoptedKafka().getPropertiesMap());
+  }
+
+  private LoginObjections logins() {
+    return new LoginObjections(view, configs, listeners, catalog.adoptedKafka().getPropertiesMap());
+  }
+
+  private Check toDefaults() {
+    return check("defaults", unfitDefaults(), "Baton honours the brokers' defaults for topics");
+  }
+
+  private Check toClientLimits() {
+    return check(
+        "client limits",
+        ClientLimits.exceededBy(configs),
+        "Baton admits the consumers and transactions that Kafka does");
+  }
+
+  private List<Check> toJoining() {
     Check versions =
         check(
             "versions",
@@ -50,8 +89,7 @@ public record Objections(
               Result.BLOCKED,
               "Kafka's brokers or controllers have not given their configs; Baton must reach both, as a super user"));
     }
-    var logins =
-        new LoginObjections(view, configs, listeners, catalog.adoptedKafka().getPropertiesMap());
+    LoginObjections logins = logins();
     return List.of(
         versions,
         Check.of(
@@ -77,18 +115,15 @@ public record Objections(
             "listeners",
             brokers().flatMap(this::mixedNetworks),
             "clients stay on the networks that they use"),
-        check("defaults", unfitDefaults(), "Baton honours the brokers' defaults for topics"),
-        check(
-            "client limits",
-            ClientLimits.exceededBy(configs),
-            "Baton admits the consumers and transactions that Kafka does"),
+        toDefaults(),
+        toClientLimits(),
         check("group configs", unfitGroupConfigs(), "Baton honours the configs of Kafka's groups"));
   }
 
   public Check toTopics(List<Topic> topics) {
     return check(
         "configs",
-        topics.stream().flatMap(this::toTopic),
+        Stream.concat(asClient().toUnreadable(), topics.stream().flatMap(this::toTopic)),
         "Baton honours the configs of these topics");
   }
 
@@ -117,7 +152,9 @@ public record Objections(
             .refused()
             .stream();
     return Stream.concat(
-            when(view.allowsUncleanElection(topic.getName()), unclean("it")),
+            view.polled().isPresent()
+                ? asClient().toTopic(topic.getName())
+                : when(view.allowsUncleanElection(topic.getName()), unclean("it")),
             refused
                 .filter(it -> !it.startsWith(UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG))
                 .map(Objections::withRemedy))
@@ -232,6 +269,11 @@ public record Objections(
         ForeignSettings.ofTopic(catalog, -1, nodes.size(), inForce.agreedTopicDefaults())
             .refused()
             .stream()
+            // As a client, Baton minds only the topics that take this default.
+            .filter(
+                it ->
+                    view.polled().isEmpty()
+                        || !it.startsWith(UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG))
             .map(why -> "a default of Kafka's brokers: " + withRemedy(why));
     return Stream.concat(disputed, refused);
   }

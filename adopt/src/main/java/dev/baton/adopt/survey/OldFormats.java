@@ -1,5 +1,6 @@
 package dev.baton.adopt.survey;
 
+import dev.baton.adopt.link.Fetches;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaView;
@@ -17,7 +18,6 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -124,33 +124,17 @@ final class OldFormats {
     }
     List<Start> asked = unread.values().stream().limit(PARTITIONS_IN_A_FETCH).toList();
     var request = new FetchRequestData();
-    var names = new HashMap<Uuid, String>();
-    for (Start it : asked) {
-      var wanted =
-          new FetchRequestData.FetchPartition()
-              .setPartition(it.partition().index())
-              .setFetchOffset(it.offset())
-              .setPartitionMaxBytes(PARTITION_BYTES);
-      request
-          .topics()
-          .add(
-              new FetchRequestData.FetchTopic()
-                  .setTopicId(it.partition().topicId())
-                  .setPartitions(List.of(wanted)));
-      names.put(it.partition().topicId(), it.partition().topic());
-    }
+    asked.forEach(it -> Fetches.add(request, it.partition(), it.offset(), PARTITION_BYTES));
     return link.send(broker, new FetchRequest.SimpleBuilder(request))
         .thenCompose(
             response -> {
-              for (var topic : ((FetchResponseData) response.data()).responses()) {
-                for (var got : topic.partitions()) {
-                  var id =
-                      new TopicIdPartition(
-                          topic.topicId(), got.partitionIndex(), names.get(topic.topicId()));
-                  Start start = unread.get(id);
-                  if (start != null && judge(start, got, old)) {
-                    unread.remove(id);
-                  }
+              var parts = Fetches.partsOf((FetchResponseData) response.data());
+              for (Start start : asked) {
+                if (parts
+                    .apply(start.partition())
+                    .filter(it -> judge(start, it, old))
+                    .isPresent()) {
+                  unread.remove(idOf(start.partition()));
                 }
               }
               unread.remove(idOf(asked.getFirst().partition()));

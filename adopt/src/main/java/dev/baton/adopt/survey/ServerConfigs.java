@@ -25,6 +25,12 @@ public record ServerConfigs(
 
   static final String AUTHORIZER = "authorizer.class.name";
 
+  /** Of a polled view. No client can ask a controller, so one without configs stands for those. */
+  public static ServerConfigs ofInformant(KafkaView view) {
+    int id = view.polled().orElseThrow().informant();
+    return new ServerConfigs(Map.of(id, view.brokerConfigs(id)), Map.of(-1, Map.of()));
+  }
+
   public boolean isKnown() {
     return !brokers.isEmpty() && !controllers.isEmpty();
   }

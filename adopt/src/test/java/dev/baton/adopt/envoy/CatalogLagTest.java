@@ -29,7 +29,8 @@ class CatalogLagTest {
           new PolledConfigs(scheduler, () -> survey, Runnable::run),
           sides::view,
           () -> 3,
-          false);
+          false,
+          _ -> true);
 
   @BeforeEach
   void startInAgreement() {

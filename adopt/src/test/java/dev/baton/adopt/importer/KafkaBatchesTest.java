@@ -25,6 +25,6 @@ class KafkaBatchesTest {
   private static int fingerprint(Compression codec, byte[] value) {
     var batch =
         MemoryRecords.withIdempotentRecords(codec, 7, (short) 0, 0, new SimpleRecord(value));
-    return KafkaBatches.withFingerprints(batch).getFirst().getFingerprint();
+    return KafkaBatches.withFingerprints(batch, _ -> true).getFirst().getFingerprint();
   }
 }

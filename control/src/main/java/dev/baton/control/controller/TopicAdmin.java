@@ -315,7 +315,12 @@ public final class TopicAdmin implements Broker.Topics {
                   ? counted.firstLeg(count, incarnation)
                   : counted.firstLegOn(named.get(index), incarnation);
           if (leg != null) {
-            legs.add(leg.toBuilder().setWave(wave).setUpstream(copiesKafka).build());
+            legs.add(
+                leg.toBuilder()
+                    .setWave(wave)
+                    .setUpstream(copiesKafka)
+                    .setFronted(copiesKafka && Adoptions.isAsClient(catalog.adoptedKafka()))
+                    .build());
           }
         },
         () -> {

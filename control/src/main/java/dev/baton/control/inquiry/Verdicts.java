@@ -63,6 +63,9 @@ final class Verdicts {
     Upstream upstream = first.getRoute().getUpstream();
     if (upstream.getPhase() != Upstream.Phase.SHADOWING
         && !upstream.getDiscarded()
+        && !(upstream.getFronted()
+            && upstream.getPhase() == Upstream.Phase.ADOPTED
+            && !upstream.getDiverged())
         && !upstream.getFault().isEmpty()) {
       verdicts.note(Verdict.DAMAGED, upstream.getFault());
     }

@@ -6,6 +6,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
@@ -59,6 +60,11 @@ public final class FreshCopies {
 
   /** What an operator can do for a broken partition. */
   public static String remedy(Survey.Item item) {
+    if (item.route().getUpstream().getFronted()) {
+      return ("to copy its topic afresh, point the applications at Kafka, and run 'baton move start --from %s"
+              + " --to kafka' and 'baton move release', which give Kafka the groups' offsets first")
+          .formatted(item.route().getLeg().getCluster());
+    }
     return Adoptions.isGivenUp(item.route().getUpstream())
         ? "wait: its topic goes back to Kafka and is copied afresh, unless some of it is released"
         : ("Baton keeps records that Kafka may lack. To give them up and copy the topic afresh, run"
@@ -109,6 +115,13 @@ public final class FreshCopies {
         return State.ARRIVING;
       }
       partitions.add(new Survey.Item(id, topic, route));
+    }
+    AdoptedKafka kafka = catalog.adoptedKafka();
+    if (Adoptions.isAsClient(kafka) && !Adoptions.hasLeft(kafka, catalog.content().move())) {
+      // Groups on Baton keep their commits in it. Those on Kafka read it there until the release.
+      boolean awaitsSome =
+          Adoptions.hasGroupsOnKafka(kafka) || stateOf(partitions) != State.ARRIVED;
+      return awaitsSome ? State.ARRIVING : State.ARRIVED;
     }
     if (partitions.stream().allMatch(it -> it.route().getUpstream().getDiscarded())) {
       delete(topic);

@@ -18,8 +18,6 @@ import org.agrona.collections.Int2IntCounterMap;
  * envoy then take them there.
  */
 public final class KafkaMover {
-  /** A whole wave's copies at once would leave neither side room for its first cuts. */
-  private static final int COPIES_PER_LEADER = 16;
 
   private final Host host;
   private final CatalogCopy catalog;
@@ -114,7 +112,7 @@ public final class KafkaMover {
       lookAgain.run();
       return false;
     }
-    return copies.incrementAndGet(leader) <= COPIES_PER_LEADER;
+    return copies.incrementAndGet(leader) <= Adoptions.COPIES_PER_LEADER;
   }
 
   private boolean takeTurn(Survey.Item item, Move move) {

@@ -1,5 +1,6 @@
 package dev.baton.control.node;
 
+
 import dev.baton.control.controller.ReassignmentAdmin;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.NodeCounter;
@@ -9,6 +10,8 @@ import dev.baton.control.move.MoveScope;
 import dev.baton.control.operator.NodeAudit;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.Broker.Reading;
+import dev.baton.core.api.Broker.Watch;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.api.ReadLease;
@@ -21,6 +24,7 @@ import dev.baton.core.call.HedgedCommits;
 import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.catalog.AccessFences;
 import dev.baton.core.catalog.CatalogCopy;
+import dev.baton.core.flow.Intake;
 import dev.baton.core.flow.Rank;
 import dev.baton.core.history.CatchingUp;
 import dev.baton.core.history.Reader;
@@ -267,8 +271,14 @@ record NodeBroker(
   @Override
   public void changeAccess(AccessChange change, Sender sender, Consumer<Reply> done) {
     // The envoy would undo the change, and so bring back a right that was reported as revoked.
-    if (Adoptions.isUnderWay(catalog.adoptedKafka()) && !(sender instanceof Adopter.Copier)) {
-      done.accept(Replies.refused("Kafka decides users and ACLs until it is retired"));
+    boolean hasOwnUsers = Adoptions.isAsClient(catalog.adoptedKafka());
+    if (Adoptions.isUnderWay(catalog.adoptedKafka())
+        && !(sender instanceof Adopter.Copier)
+        && (!hasOwnUsers || change.getAddAclsCount() + change.getRemoveAclsCount() > 0)) {
+      done.accept(
+          Replies.refused(
+              "Kafka decides %sACLs until it is retired"
+                  .formatted(hasOwnUsers ? "" : "users and ")));
       return;
     }
     catalog

@@ -62,9 +62,31 @@ record KafkaPreflight(
                 host,
                 catalog,
                 it -> it.id().isData() && KafkaMove.isReleased(it.route()),
-                released -> finish.accept(only(wayBack(released.size(), selected.size()))));
+                released ->
+                    finish.accept(
+                        only(
+                            wayBack(
+                                released.size(),
+                                Adoptions.isLeaving(move) && isFronted() ? 0 : selected.size()))));
           }
         });
+  }
+
+  private boolean isFronted() {
+    return Adoptions.isAsClient(catalog.adoptedKafka());
+  }
+
+  private Stream<Check> ofFronted() {
+    var review = FrontReview.of(catalog, host.routes());
+    var scope = new MoveScope(move);
+    if (!new KafkaMove(move).isToBaton()) {
+      return Stream.of(
+          review.toReturn(
+              scope::isToTake, Adoptions.isLeaving(move) ? Result.BLOCKED : Result.WARNING));
+    }
+    return Adoptions.takesGroups(move)
+        ? Stream.of(review.toRelease())
+        : review.toCuts(scope::isToTake);
   }
 
   private static Findings only(Check check) {
@@ -73,16 +95,17 @@ record KafkaPreflight(
 
   /** The survey knows neither the move's terms nor what the operator has accepted. */
   private List<Check> weigh(Findings found) {
-    boolean takesGroups = KafkaWatch.takesGroups(move);
+    boolean takesGroups = Adoptions.takesGroups(move);
     var checks = new ArrayList<Check>();
     var risks = new ArrayList<String>();
     for (Check check : found.checks()) {
       String warned = check.result() == Result.WARNING ? check.name() : "";
       if (warned.equals("transactions")
+          || (warned.equals("fence") && !move.getWritersStopped())
           || (warned.equals("coordinators") && takesGroups && !found.commitBytes().isEmpty())) {
         risks.add(check.inOneLine().detail());
       }
-      if (warned.equals("pipelines") && takesGroups) {
+      if ((warned.equals("pipelines") || warned.equals("members")) && takesGroups) {
         checks.add(new Check(check.name(), Result.BLOCKED, check.detail()));
       } else {
         checks.add(
@@ -197,12 +220,16 @@ record KafkaPreflight(
             .orElse(new Check("other work", Result.OK, "none is in the way")));
     checks.addAll(weigh(found));
     checks.add(Check.of("wave", Result.WARNING, splitTopics(byTopic), "it takes whole topics"));
-    if (new KafkaMove(move).isToBaton()) {
+    if (isFronted()) {
+      ofFronted().forEach(checks::add);
+    } else if (new KafkaMove(move).isToBaton()) {
       checks.add(
           new Check(
               "clients",
               Result.WARNING,
               "Baton cannot see Kafka's clients. Each cut is an election of Kafka's, in which producers without idempotence can double or reorder records"));
+    }
+    if (new KafkaMove(move).isToBaton()) {
       checks.add(connections());
       checks.add(
           unlessAccepted(

@@ -116,6 +116,21 @@ final class KafkaReach implements KafkaOracle {
                     + notes.getCatalog(),
                 "settle that in Kafka"));
       }
+      if (!notes.getObjection().isEmpty()) {
+        problems.add(
+            new Problem(
+                Adoptions.KAFKA,
+                "no copy and no cut begins: " + notes.getObjection(),
+                "see baton check-kafka"));
+      }
+      if (!notes.getLostTopic().isEmpty()) {
+        problems.add(
+            new Problem(
+                Adoptions.KAFKA,
+                "it has deleted topic %s, which Baton keeps, as it has taken its writes"
+                    .formatted(notes.getLostTopic()),
+                "release the move and retire Kafka, or delete the topic on Baton too"));
+      }
       if (!notes.getStandbys().isEmpty()) {
         problems.add(
             new Problem(

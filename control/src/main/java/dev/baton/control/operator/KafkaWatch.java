@@ -1,6 +1,5 @@
 package dev.baton.control.operator;
 
-import dev.baton.control.move.KafkaMove;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.api.MoveCounts;
@@ -8,11 +7,11 @@ import dev.baton.core.api.MoveStatus;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.model.Selection;
 import dev.baton.core.proto.AdoptedKafka;
-import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
+import dev.baton.core.state.CatalogContent;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +21,7 @@ import java.util.stream.Stream;
 /** What the status of a move from Kafka needs beyond the routes. One serves one status. */
 final class KafkaWatch {
   private final Host host;
+  private final CatalogContent catalog;
   private final AdoptedKafka kafka;
   private final NodeAdopter adopter;
   private final MoveScope scope;
@@ -33,12 +33,13 @@ final class KafkaWatch {
 
   KafkaWatch(
       Host host,
-      AdoptedKafka kafka,
+      CatalogContent catalog,
       NodeAdopter adopter,
       MoveScope scope,
       Map<Integer, NodeCount> counts) {
     this.host = host;
-    this.kafka = kafka;
+    this.catalog = catalog;
+    this.kafka = catalog.adoptedKafka();
     this.adopter = adopter;
     this.scope = scope;
     this.counts = counts;
@@ -60,7 +61,18 @@ final class KafkaWatch {
                         .map(it -> it.getKafka().getConnection())
                         .filter(it -> !it.isEmpty())
                         .map(it -> "node " + leader + ": " + it))
+            .or(() -> notedByEnvoy(partition))
             .or(() -> seenHere.apply(partition));
+  }
+
+  private Optional<String> notedByEnvoy(PartitionId partition) {
+    String topic =
+        Optional.ofNullable(catalog.topics().get(partition.topic())).map(Topic::getName).orElse("");
+    return counts.values().stream()
+        .map(NodeCount::getKafka)
+        .map(it -> it.getTopicsOrDefault(topic, it.getObjection()))
+        .filter(it -> !it.isEmpty())
+        .findFirst();
   }
 
   /** Takes each partition that the move selects. */
@@ -110,13 +122,16 @@ final class KafkaWatch {
    * until the catalog has their number.
    */
   int groupsLeft() {
-    return takesGroups(scope.move()) && Adoptions.hasGroupsOnKafka(kafka)
+    if (Adoptions.isAsClient(kafka) && Adoptions.isLeaving(scope.move())) {
+      return Adoptions.hasLeft(kafka, scope.move()) ? 0 : 1;
+    }
+    return Adoptions.takesGroups(scope.move()) && Adoptions.hasGroupsOnKafka(kafka)
         ? Math.max(kafka.getGroupPartitions(), 1) - groupsTaken()
         : 0;
   }
 
   int groupsTaken() {
-    return takesGroups(scope.move()) ? kafka.getImportedGroupPartitionsCount() : 0;
+    return Adoptions.takesGroups(scope.move()) ? kafka.getImportedGroupPartitionsCount() : 0;
   }
 
   MoveCounts withGroups(MoveCounts others) {
@@ -140,16 +155,12 @@ final class KafkaWatch {
   }
 
   Optional<String> laggingStandbys() {
+    if (Adoptions.isAsClient(kafka)) {
+      return FrontReview.of(catalog, host.routes()).obstacleToReturn();
+    }
     return counts.values().stream()
         .map(it -> it.getKafka().getStandbys())
         .filter(it -> !it.isEmpty())
         .findFirst();
-  }
-
-  static boolean takesGroups(Move move) {
-    return move.getWithKafka()
-        && new KafkaMove(move).isToBaton()
-        && Selection.isEverything(move)
-        && !move.getHold();
   }
 }

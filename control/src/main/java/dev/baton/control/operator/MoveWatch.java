@@ -267,7 +267,7 @@ final class MoveWatch {
     Tally(Move move) {
       scope = new MoveScope(move);
       back = new MoveScope(MoveScope.wayBack(move).build());
-      kafka = new KafkaWatch(host, catalog.adoptedKafka(), adopter, scope, counts);
+      kafka = new KafkaWatch(host, catalog.content(), adopter, scope, counts);
       obstacles = new Obstacles(host, scope, kafka.obstacles());
     }
 

@@ -18,6 +18,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Selection;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Move;
@@ -38,6 +39,9 @@ final class Moves {
   private static final Reply CANCELLED = Replies.refused("the move was cancelled; start a new one");
   private static final Reply SPLIT_TOPICS =
       Replies.refused("Kafka's topics are released only whole; first start a move with no --share");
+  private static final Reply ONLY_WHOLE =
+      Replies.refused(
+          "the groups move with the release, so it needs a move of everything; first start one with no --topics");
   private static final Reply NO_WAIT_LIMIT =
       Replies.refused("a move to Kafka takes no --max-wait; limit it with --handoffs-per-second");
 
@@ -81,6 +85,11 @@ final class Moves {
             done.accept(current.getState() == Move.State.CANCELLED ? CANCELLED : SPLIT_TOPICS);
             return;
           }
+          if (isFronting()
+              && (!Selection.isEverything(current) || current.getState() == Move.State.CANCELLED)) {
+            done.accept(ONLY_WHOLE);
+            return;
+          }
           if (!current.getHold()) {
             reaffirm(current, done);
             return;
@@ -104,7 +113,7 @@ final class Moves {
                           accept,
                           Replies.then(_ -> record.run(), done));
           Runnable ifKafkaFits =
-              isKafka(current.getFrom())
+              isKafka(current.getFrom()) || isFronting()
                   ? () ->
                       check(
                           current,
@@ -117,6 +126,8 @@ final class Moves {
                   : release;
           if (accept.contains(Risk.HEALTH)) {
             release.run();
+          } else if (isKafka(current.getTo()) && isFronting()) {
+            ifKafkaFits.run(); // Baton's copies are given up, however weak.
           } else {
             new HeldHealth(host, catalog, inquiries)
                 .firstProblem(
@@ -190,7 +201,8 @@ final class Moves {
                   .addAllExcluded(request.exclude())
                   .setPercent(percent)
                   .setCopyFirst(request.copyFirst())
-                  .setHold(request.hold() || current.getHold())
+                  .setHold(request.hold() || current.getHold() || isFronting())
+                  .setWritersStopped(isFronting() && request.accept().contains(Risk.CLIENTS))
                   .setIgnoresHealth(request.accept().contains(Risk.HEALTH))
                   .setKeepsReplicas(!request.accept().contains(Risk.REPLICATION))
                   .setIgnoresStranded(acceptsStranded(request.from(), request.accept()))
@@ -222,6 +234,9 @@ final class Moves {
         current -> {
           Move.Builder next =
               MoveScope.wayBack(current).setIgnoresHealth(accept.contains(Risk.HEALTH));
+          if (isFronting()) {
+            next.setHold(true).setWritersStopped(accept.contains(Risk.CLIENTS));
+          }
           next.setKeepsReplicas(!accept.contains(Risk.REPLICATION));
           next.setIgnoresStranded(acceptsStranded(next.getFrom(), accept));
           Reply ends = catalog.content().checkEnds(next.build());
@@ -236,6 +251,12 @@ final class Moves {
   /** An operator who has accepted some other harm has not agreed to strand clients later. */
   private boolean acceptsStranded(String source, List<Risk> accept) {
     return accept.contains(Risk.CLIENTS) && StrandedNotes.of(host.directory(), source).isPresent();
+  }
+
+  /** Groups that are still on Kafka need its records, so only a release may end such a move. */
+  private boolean isFronting() {
+    return Adoptions.isUnderWay(catalog.adoptedKafka())
+        && Adoptions.isAsClient(catalog.adoptedKafka());
   }
 
   private boolean isKafka(String cluster) {
@@ -313,7 +334,8 @@ final class Moves {
       // A repeat is not checked, so it must not take back what the first was let through on.
       write(
           current,
-          next.setKeepsReplicas(current.getKeepsReplicas() && next.getKeepsReplicas()),
+          next.setKeepsReplicas(current.getKeepsReplicas() && next.getKeepsReplicas())
+              .setWritersStopped(current.getWritersStopped() || next.getWritersStopped()),
           done);
       return;
     }

@@ -30,6 +30,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.adopted.KafkaSide;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -210,7 +211,12 @@ final class NodeAdopter implements Adopter {
 
   List<RealmStatus.Problem> problems() {
     if (Adoptions.isUnderWay(catalog.adoptedKafka())) {
-      return Stream.concat(reach.problems(), fencedNodes()).toList();
+      return Stream.concat(
+              reach.problems(),
+              Adoptions.isAsClient(catalog.adoptedKafka())
+                  ? FrontReview.of(catalog.content(), host.routes()).problems()
+                  : fencedNodes())
+          .toList();
     }
     Stream<RealmStatus.Problem> late =
         side.flatMap(KafkaSide::lateChange).stream()

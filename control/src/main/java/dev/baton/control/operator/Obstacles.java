@@ -9,6 +9,7 @@ import dev.baton.control.placement.Survey;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
@@ -117,6 +118,13 @@ final class Obstacles {
     }
     if (route.getUpstream().getPhase() == Upstream.Phase.BROKEN) {
       return new Block(route.getUpstream().getFault(), FreshCopies.remedy(item), stillMs);
+    }
+    if (route.getUpstream().getDiverged() && move.getTo().equals(Adoptions.KAFKA)) {
+      return new Block(
+          FrontReview.noWayBack(route), FrontReview.remedyForNoWayBack(route), stillMs);
+    }
+    if (FrontReview.hasDirectWriter(route) && move.getFrom().equals(Adoptions.KAFKA)) {
+      return new Block(FrontReview.DIRECT_WRITER, FrontReview.POINT_AT_BATON, stillMs);
     }
     if (move.getWithKafka()) {
       return Optional.of(route.getUpstream().getFault())

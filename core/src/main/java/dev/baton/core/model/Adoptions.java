@@ -26,6 +26,9 @@ public final class Adoptions {
   /** The upper half of the producer ids of cluster number 0 begins here. */
   public static final long FIRST_PRODUCER_ID = 1L << 51;
 
+  /** A whole wave's copies at once would leave neither side room for its first cuts. */
+  public static final int COPIES_PER_LEADER = 16;
+
   private static final int DEFAULT_CUTS_PER_SECOND = 50;
 
   private Adoptions() {}
@@ -89,8 +92,8 @@ public final class Adoptions {
         && !kafka.getImportedGroupPartitionsList().contains(change.getImportedGroupPartition())) {
       next.addImportedGroupPartitions(change.getImportedGroupPartition());
     }
-    return next.setMetadataOffset(
-            Math.max(kafka.getMetadataOffset(), change.getRaiseMetadataOffset()))
+    return next.setLeftInMove(Math.max(kafka.getLeftInMove(), change.getLeftInMove()))
+        .setMetadataOffset(Math.max(kafka.getMetadataOffset(), change.getRaiseMetadataOffset()))
         .build();
   }
 
@@ -109,6 +112,25 @@ public final class Adoptions {
   /** Whether Baton gave the id out while Kafka was being adopted. Kafka's own rise from zero. */
   public static boolean isBatonsProducer(long id) {
     return id >= FIRST_PRODUCER_ID;
+  }
+
+  /** Whether the move is one of everything from Kafka, and is not held. */
+  public static boolean takesGroups(Move move) {
+    return move.getWithKafka() && move.getFrom().equals(KAFKA) && isFinal(move);
+  }
+
+  /** The same to Kafka. If Baton is only its client, that gives it the groups too. */
+  public static boolean isLeaving(Move move) {
+    return move.getWithKafka() && move.getTo().equals(KAFKA) && isFinal(move);
+  }
+
+  private static boolean isFinal(Move move) {
+    return Selection.isEverything(move) && !move.getHold();
+  }
+
+  /** Whether Kafka has had all partitions and groups back, and still has. */
+  public static boolean hasLeft(AdoptedKafka kafka, Move move) {
+    return isLeaving(move) && kafka.getLeftInMove() >= move.getFirstId();
   }
 
   public static int cutsPerSecond(Move move) {

@@ -8,8 +8,10 @@ import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.Reply;
 import dev.baton.kafka.admin.RelayedChange;
+import dev.baton.kafka.metadata.AutomaticTopics;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.RefusalLog;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.CreateAclsRequestData;
@@ -73,25 +76,82 @@ public final class AdoptedApis {
           ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
           ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS);
 
+  /**
+   * Those that are relayed if Baton is only a client of Kafka. Its nodes are then the only brokers
+   * that clients hear of, and its users are its own.
+   */
+  private static final List<ApiKeys> RELAYED_AS_CLIENT =
+      List.of(
+          ApiKeys.CREATE_TOPICS,
+          ApiKeys.CREATE_PARTITIONS,
+          ApiKeys.DELETE_TOPICS,
+          ApiKeys.ALTER_CONFIGS,
+          ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+          ApiKeys.ALTER_CLIENT_QUOTAS,
+          ApiKeys.CREATE_ACLS,
+          ApiKeys.DELETE_ACLS);
+
   private static final short FIRST_FETCH_WITH_BROKER_EPOCH = 15;
   private static final long BIND_PATIENCE_MS = 10_000;
   private static final long BIND_RETRY_MS = 100;
 
   private final Mirror mirror;
+  private final MetadataCache metadataCache;
   private final KafkaSide kafka;
   private final RefusalLog log = new RefusalLog(AdoptedApis.class);
 
-  public AdoptedApis(Mirror mirror, KafkaSide kafka) {
+  public AdoptedApis(Mirror mirror, MetadataCache metadataCache, KafkaSide kafka) {
+    this.metadataCache = metadataCache;
     this.mirror = mirror;
     this.kafka = kafka;
   }
 
   /** The access rules must be put round the result. */
   public void wrap(Map<ApiKeys, Api> apis) {
+    if (isAsClient()) {
+      RELAYED_AS_CLIENT.forEach(key -> apis.put(key, relayed(requireNonNull(apis.get(key)))));
+      apis.put(ApiKeys.METADATA, creatingOnKafka(requireNonNull(apis.get(ApiKeys.METADATA))));
+      return;
+    }
     Stream.concat(RELAYED.stream(), OF_ACCESS.stream())
         .forEach(key -> apis.put(key, relayed(requireNonNull(apis.get(key)))));
     apis.put(ApiKeys.FETCH, withFollowers(requireNonNull(apis.get(ApiKeys.FETCH))));
     apis.put(ApiKeys.LIST_GROUPS, afterCuts(requireNonNull(apis.get(ApiKeys.LIST_GROUPS))));
+  }
+
+  /** Kafka creates a missing topic if it would for its own clients. This one asks again. */
+  private Api creatingOnKafka(Api own) {
+    return own.withHandler(
+        (exchange, request) -> {
+          Runnable answer = own.handler().prepare(exchange, request);
+          var asked = (MetadataRequestData) request;
+          // Only then have the access rules checked the right to create.
+          if (!isUnderWay()
+              || !metadataCache.createsTopics()
+              || !asked.allowAutoTopicCreation()
+              || asked.topics() == null) {
+            return answer;
+          }
+          List<MetadataRequestData.MetadataRequestTopic> missing =
+              asked.topics().stream()
+                  .filter(
+                      it ->
+                          AutomaticTopics.isMissing(metadataCache, it)
+                              && !Topic.isInternal(it.name()))
+                  .toList();
+          return () -> {
+            if (!missing.isEmpty()) {
+              var _ =
+                  kafka.relay(
+                      new MetadataRequestData().setTopics(missing), exchange.version(), exchange);
+            }
+            answer.run();
+          };
+        });
+  }
+
+  private boolean isAsClient() {
+    return Adoptions.isAsClient(mirror.catalog().adoptedKafka());
   }
 
   /** In its cut, neither Kafka nor a shard lists a group. */
@@ -144,7 +204,7 @@ public final class AdoptedApis {
    * What must be in the catalog before the change is acknowledged. Other changes can do no harm
    * meanwhile, since writes, expiry and compaction ask Kafka themselves.
    */
-  private static Optional<KafkaQuestion.Kind> bindingPart(ApiMessage request) {
+  private Optional<KafkaQuestion.Kind> bindingPart(ApiMessage request) {
     return switch (request) {
       case CreateAclsRequestData _,
           DeleteAclsRequestData _,
@@ -156,7 +216,8 @@ public final class AdoptedApis {
               .flatMap(it -> it.configs().stream())
               .anyMatch(it -> it.name().equals(TopicSetting.MIN_INSYNC_REPLICAS)) ->
           Optional.of(KafkaQuestion.Kind.ALL_COPIED);
-      default -> Optional.empty();
+      // Baton answers Metadata itself then, so the client looks for its change here.
+      default -> Optional.of(KafkaQuestion.Kind.ALL_COPIED).filter(_ -> isAsClient());
     };
   }
 

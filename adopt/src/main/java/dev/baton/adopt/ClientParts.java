@@ -1,0 +1,77 @@
+package dev.baton.adopt;
+
+import dev.baton.adopt.envoy.ClientEnvoy;
+import dev.baton.adopt.envoy.Outlook;
+import dev.baton.adopt.envoy.TopicDeletions;
+import dev.baton.adopt.fence.Fences;
+import dev.baton.adopt.importer.ClientSource;
+import dev.baton.adopt.link.KafkaCluster;
+import dev.baton.adopt.link.KafkaRelay;
+import dev.baton.adopt.survey.KafkaSurvey;
+import dev.baton.adopt.survey.OwnListeners;
+import dev.baton.core.api.Adopter;
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.Sender;
+import dev.baton.core.proto.KafkaNotes;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/** What a node runs to be a client of Kafka. */
+final class ClientParts implements Parts {
+  private final KafkaCluster kafka;
+  private final KafkaSurvey survey;
+  private final KafkaRelay relay;
+  private final Outlook outlook;
+  private final TopicDeletions deletions;
+  private final Fences fences;
+  private final ClientEnvoy envoy;
+
+  ClientParts(
+      Broker broker, Adopter adopter, KafkaCluster kafka, OwnListeners listeners, Executor loop) {
+    this.kafka = kafka;
+    survey = new KafkaSurvey(kafka);
+    relay = new KafkaRelay(kafka);
+    outlook = new Outlook(broker, adopter, kafka, survey, _ -> Optional.empty(), listeners, loop);
+    adopter.attach(outlook);
+    adopter.attach(new ClientSource(broker, kafka, loop));
+    deletions = new TopicDeletions(broker, adopter, kafka, loop);
+    fences = new Fences(broker, adopter, kafka, loop);
+    envoy = new ClientEnvoy(broker, adopter, kafka, outlook, fences.writers(), fences.groups());
+    envoy.start();
+  }
+
+  @Override
+  public KafkaCluster kafka() {
+    return kafka;
+  }
+
+  @Override
+  public KafkaRelay relay() {
+    return relay;
+  }
+
+  @Override
+  public void addNotes(KafkaNotes.Builder notes) {
+    outlook.unfitLogins().ifPresent(notes::setLogins);
+    fences.groupTrouble().ifPresent(notes::setGroups);
+    envoy.addNotes(notes);
+  }
+
+  @Override
+  public CompletableFuture<ApiMessage> relay(ApiMessage request, short version, Sender sender) {
+    return request instanceof DeleteTopicsRequestData
+        ? deletions.onBothSides(() -> relay.send(request, version, sender), sender)
+        : relay.send(request, version, sender);
+  }
+
+  @Override
+  public void close() {
+    envoy.stop();
+    fences.close();
+    survey.close();
+    kafka.close();
+  }
+}

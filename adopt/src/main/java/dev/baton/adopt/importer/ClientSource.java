@@ -1,0 +1,62 @@
+package dev.baton.adopt.importer;
+
+import com.google.protobuf.ByteString;
+import dev.baton.adopt.importer.KafkaSource.Fetched;
+import dev.baton.adopt.link.KafkaCluster;
+import dev.baton.adopt.report.LogComparisons;
+import dev.baton.core.api.Adopter.KafkaSide.Compared;
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.SourceKafka;
+import dev.baton.core.api.SourceKafka.Appended;
+import dev.baton.core.api.SourceKafka.Measured;
+import dev.baton.core.model.PartitionId;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Kafka as the leaders of fronted partitions need it, with a client's requests alone. */
+public final class ClientSource implements SourceKafka {
+  private final KafkaLeaders leaders;
+  private final LogBounds bounds;
+  private final Reads reads;
+  private final Appends appends;
+  private final LogComparisons comparisons;
+  private final long quietMs;
+
+  /** Call it on the protocol loop, which {@code loop} runs tasks on. */
+  public ClientSource(Broker broker, KafkaCluster kafka, Executor loop) {
+    leaders = new KafkaLeaders(broker, kafka, loop);
+    bounds = new LogBounds(broker.scheduler(), leaders, kafka.newLink("bounds"));
+    reads = new Reads(broker.scheduler(), leaders, bounds, kafka::newLink);
+    appends = new Appends(broker.scheduler(), leaders, kafka.newLink("producer"));
+    comparisons = new LogComparisons(broker, kafka, loop);
+    quietMs = kafka.settings().quietMs();
+  }
+
+  @Override
+  public void append(PartitionId partition, ByteString batch, Consumer<Appended> done) {
+    reads.expectRecords(partition);
+    leaders.find(partition, done::accept, it -> appends.send(it, batch, done));
+  }
+
+  @Override
+  public void fetch(PartitionId partition, long offset, int lastEpoch, Consumer<Fetched> done) {
+    leaders.find(partition, done::accept, it -> reads.read(partition, it, offset, lastEpoch, done));
+  }
+
+  @Override
+  public void end(PartitionId partition, Consumer<Measured> done) {
+    reads.expectRecords(partition);
+    leaders.find(partition, done::accept, it -> bounds.ask(it, KafkaSource.Bound.END, done));
+  }
+
+  @Override
+  public void compare(PartitionId partition, BooleanSupplier isWanted, Consumer<Compared> done) {
+    comparisons.check(partition, isWanted, it -> leaders.soon(() -> done.accept(it)));
+  }
+
+  @Override
+  public long quietMs() {
+    return quietMs;
+  }
+}
