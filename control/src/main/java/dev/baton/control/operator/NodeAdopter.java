@@ -30,7 +30,6 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
-import dev.baton.kafka.adopted.KafkaSide;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
