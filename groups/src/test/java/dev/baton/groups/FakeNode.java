@@ -9,6 +9,7 @@ import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.api.Reassignments;
 import dev.baton.core.api.Sender;
+import dev.baton.core.api.SourceGroups;
 import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
@@ -62,6 +63,7 @@ final class FakeNode implements Broker {
   int dataCalls;
   Request lastShardCall;
   int accepted;
+  SourceGroups sourceGroups;
 
   private final FakeRealm realm;
   private final NodeInfo self;
@@ -167,6 +169,11 @@ final class FakeNode implements Broker {
     return staleTerm != null && !staleTerm.closed && staleTerm.index() == shard.index()
         ? staleTerm
         : realm.shard(shard).current();
+  }
+
+  @Override
+  public SourceGroups sourceGroups() {
+    return sourceGroups;
   }
 
   @Override

@@ -102,7 +102,7 @@ public final class SourceGate {
     gather.then(
         () -> {
           Optional<Errors> refusal = asKafkaWouldRefuse(pending.call().key());
-          if (failures.isEmpty() && (need == Need.COPY || closedGroupsOf(pending).isEmpty())) {
+          if (closedGroupsOf(pending).isEmpty() || (need == Need.COPY && failures.isEmpty())) {
             release(pending, admit);
           } else if (failures.contains(SourcePasses.FULL)
               || failures.contains(SourcePasses.ENDED)) {

@@ -110,19 +110,25 @@ final class SourceGroup {
           () -> {
             copies.open(name);
             isServed = true;
+            makeKnown();
             done.run();
           });
     }
 
     /** Copies Kafka's offsets for a reader, and leaves the group there (G5). */
     void refresh() {
+      Runnable copied =
+          () -> {
+            makeKnown();
+            done.run();
+          };
       Consumer<Stored> copy =
           ours ->
               kafka.read(
                   name,
                   theirs ->
                       copies.place(
-                          theirs, it -> copies.refresh(name, ours, it, done, failed), failed),
+                          theirs, it -> copies.refresh(name, ours, it, copied, failed), failed),
                   failed);
       unlessBatons(copy);
     }
@@ -207,6 +213,13 @@ final class SourceGroup {
               failed.accept(SourcePasses.ENDED);
             }
           });
+    }
+  }
+
+  /** So that it can be listed, described and deleted before it has had a member here. */
+  private void makeKnown() {
+    if (copies.groups().contains(name)) {
+      members.addGroupWithOnlyOffsets(name);
     }
   }
 

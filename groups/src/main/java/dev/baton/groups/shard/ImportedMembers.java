@@ -21,7 +21,7 @@ public record ImportedMembers(KafkaShard kafka) {
       List<CoordinatorRecord> records =
           group.getRecordsList().stream().map(ImportedMembers::decode).toList();
       kafka.commit(new CoordinatorResult<>(records), KeyedWrite.newBuilder());
-    } else if (kafka.group(group.getName()) == null) {
+    } else {
       kafka.addGroupWithOnlyOffsets(group.getName());
     }
   }

@@ -225,8 +225,10 @@ public final class KafkaShard {
    * its commit. An empty commit does just that.
    */
   public void addGroupWithOnlyOffsets(String name) {
-    var commit = new OffsetCommitRequestData().setGroupId(name);
-    read(_ -> groups.commitOffset(RequestContext.internal(commit), commit));
+    if (group(name) == null) {
+      var commit = new OffsetCommitRequestData().setGroupId(name);
+      read(_ -> groups.commitOffset(RequestContext.internal(commit), commit));
+    }
   }
 
   LoopTasks tasks() {
