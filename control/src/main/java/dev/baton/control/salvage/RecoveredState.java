@@ -165,7 +165,7 @@ public final class RecoveredState {
             .setLeg(order.leg())
             .setRecovered(sealed.hasData())
             .setLeaderEpoch(
-                before.hasUpstream() ? epoch : RecoveryJumps.epoch(epoch, leaps, timeS));
+                Routes.hasKafkasEpochs(before) ? epoch : RecoveryJumps.epoch(epoch, leaps, timeS));
     order.former().ifPresent(former -> route.clearFormer().addAllFormer(former));
     if (sealed.hasData() && !before.getLeg().getCluster().equals(order.leg().getCluster())) {
       Crossing.Builder crossing = sealed.getDataBuilder().getCrossingsBuilderList().getLast();

@@ -146,7 +146,11 @@ public final class Compaction {
   Window window() {
     ages.advance(replica.state().data(), leader.passedMs(), leader.clockSteps(), scheduler.nowMs());
     return new Window(
-        replica.state().data(), policy, ages, Adoptions.isUnreleased(replica.route()));
+        replica.state().data(),
+        policy,
+        ages,
+        Adoptions.isUnreleased(replica.route()),
+        Adoptions.unwrittenFrom(replica.route(), replica.state().data().imports()));
   }
 
   RetentionLimits retention() {

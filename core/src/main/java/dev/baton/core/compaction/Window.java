@@ -1,6 +1,7 @@
 package dev.baton.core.compaction;
 
 import dev.baton.core.api.ReadLease;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Compact;
@@ -15,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param feedsKafka whether an adopted Kafka's brokers may yet fetch the partition and lead it. One
  *     that missed a tombstone would bring its key back, and one that missed a marker would keep its
  *     transaction open for good
+ * @param unwrittenFrom see {@link Adoptions#unwrittenFrom}
  */
-record Window(DataContent data, CleanupPolicy policy, Ages ages, boolean feedsKafka) {
+record Window(
+    DataContent data, CleanupPolicy policy, Ages ages, boolean feedsKafka, long unwrittenFrom) {
   /** Kafka's 1 GiB would leave most of a table's bytes to superseded values. */
   private static final long MAX_SEGMENT_BYTES = 64 << 20;
 
@@ -106,6 +109,7 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages, boolean feedsKa
     return KafkaSegments.dated(data.records().chunks(), data, policy)
         // Every pass removes markers.
         .takeWhile(_ -> !keepsMarkers())
+        .takeWhile(chunk -> chunk.getEndOffset() <= unwrittenFrom)
         // A record that may yet be aborted must not supersede a committed one.
         .takeWhile(chunk -> chunk.getEndOffset() <= data.stableOffset())
         .takeWhile(chunk -> !mayEndInLastStableAbort(chunk))

@@ -6,6 +6,7 @@ import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.GroupOrder;
 import dev.baton.core.proto.ImportState;
+import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
@@ -131,6 +132,43 @@ public final class Adoptions {
   /** Whether Kafka has had all partitions and groups back, and still has. */
   public static boolean hasLeft(AdoptedKafka kafka, Move move) {
     return isLeaving(move) && kafka.getLeftInMove() >= move.getFirstId();
+  }
+
+  public static boolean hasBatonsProducer(KafkaBatch batch) {
+    return batch.hasProducerId() && isBatonsProducer(batch.getProducerId());
+  }
+
+  public static long endOf(KafkaBatch batch) {
+    return batch.getBaseOffset() + batch.getCount();
+  }
+
+  /** Of a fronted partition: Kafka's leader epoch of the last batch that was copied, or -1. */
+  public static int lastEpoch(ImportState copy) {
+    return copy.hasLastEpoch() ? copy.getLastEpoch() : -1;
+  }
+
+  /** Whether a fronted partition's cut is wished for, and its copy is fit for it. */
+  public static boolean mayCut(UpstreamOrBuilder upstream, ImportState copy) {
+    return upstream.getPhase() == Upstream.Phase.SHADOWING
+        && upstream.getWish().getOnBaton()
+        && upstream.getWish().getFenced()
+        && upstream.getCaughtUp()
+        && upstream.getQuiet()
+        && copy.getCheckedTo() >= copy.getDoubtedTo();
+  }
+
+  /** Whether a fronted partition's batches are written back to Kafka. */
+  public static boolean isWrittenBack(Route route) {
+    Upstream upstream = route.getUpstream();
+    return upstream.getFronted()
+        && upstream.getPhase() == Upstream.Phase.ADOPTED
+        && !upstream.getDiverged()
+        && !upstream.getWish().getReleased();
+  }
+
+  /** The records from this offset on must stay as they are, since Kafka has yet to get them. */
+  public static long unwrittenFrom(Route route, ImportState copy) {
+    return isWrittenBack(route) ? copy.getWrittenBack().getOffset() : Long.MAX_VALUE;
   }
 
   public static int cutsPerSecond(Move move) {

@@ -1,6 +1,7 @@
 package dev.baton.core.model;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.proto.Marker;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -19,12 +20,16 @@ public final class BatchHeaders {
     }
   }
 
+  /** By these Kafka knows a retry. The id is negative for a producer without idempotence. */
+  public record Numbers(long producerId, int epoch, int firstSequence) {}
+
   // Places in the header. The length counts all after it, and the checksum covers all after it.
   private static final int LENGTH = 8;
   private static final int MAGIC = 16;
   private static final int CRC = 17;
   static final int ATTRIBUTES = 21;
   private static final int PRODUCER_EPOCH = 51;
+  private static final int FIRST_SEQUENCE = 53;
 
   private static final byte VERSION = 2;
   private static final int TRANSACTIONAL_BIT = 0x10;
@@ -87,6 +92,30 @@ public final class BatchHeaders {
 
   public static int producerEpoch(ByteString batch) {
     return header(batch).getShort(PRODUCER_EPOCH);
+  }
+
+  public static Numbers numbersOf(ByteString batch) {
+    return new Numbers(
+        producerId(batch), producerEpoch(batch), header(batch).getInt(FIRST_SEQUENCE));
+  }
+
+  /** The batch itself if it has these numbers, and else a copy that has them. */
+  public static ByteString withProducer(ByteString batch, long id, int epoch, int firstSequence) {
+    if (numbersOf(batch).equals(new Numbers(id, epoch, firstSequence))) {
+      return batch;
+    }
+    byte[] copy = batch.toByteArray();
+    ByteBuffer.wrap(copy)
+        .putLong(SplitBatches.PRODUCER_AT, id)
+        .putShort(PRODUCER_EPOCH, (short) epoch)
+        .putInt(FIRST_SEQUENCE, firstSequence);
+    writeChecksum(copy);
+    return UnsafeByteOperations.unsafeWrap(copy);
+  }
+
+  /** Sequences wrap. */
+  public static int sequenceAfter(int first, int count) {
+    return (first + count) & Integer.MAX_VALUE;
   }
 
   /** Every replica makes these bytes for itself and digests them, so they must never change. */

@@ -225,7 +225,7 @@ public final class RouteTable {
 
   /** An adopted partition shows Kafka's leader epoch, which does not rise with these changes. */
   private static boolean changesAdoptedWriter(Route before, Route route) {
-    return route.hasUpstream()
+    return Routes.hasKafkasEpochs(route)
         && (route.getLeader() != before.getLeader()
             || Routes.isOnKafka(route) != Routes.isOnKafka(before));
   }

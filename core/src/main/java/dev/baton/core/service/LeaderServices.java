@@ -82,6 +82,7 @@ public final class LeaderServices {
   private final KafkaTopicChecks kafkaTopicChecks;
   private final Compactions compactions;
   private final PacedQueue importedHistory;
+  private final Fronts fronts;
   private final Calls calls;
   private final CatalogCopy catalog;
   private final Broker broker;
@@ -117,6 +118,7 @@ public final class LeaderServices {
     this.kafkaTopicChecks = new KafkaTopicChecks(host, catalog);
     this.compactions = compactions;
     this.importedHistory = importedHistory;
+    this.fronts = new Fronts(host, calls, reader, catalog, broker, producerBudget.gaps());
     this.calls = calls;
     this.catalog = catalog;
     this.broker = broker;
@@ -201,16 +203,20 @@ public final class LeaderServices {
   }
 
   private Service withUpstream(Led parts) {
-    return new UpstreamService(
-        host,
-        parts.replica(),
-        parts.term(),
-        parts.service(),
-        parts.clocks(),
-        parts.retention(),
-        writes.open(parts.term()),
-        importedHistory,
-        kafkaTopicChecks);
+    Replica replica = parts.replica();
+    Leadership term = parts.term();
+    var steps =
+        new UpstreamSteps(
+            host,
+            replica,
+            term,
+            parts.clocks(),
+            parts.retention(),
+            writes.open(term),
+            importedHistory);
+    return replica.route().getUpstream().getFronted()
+        ? new FrontService(new FrontedPartition(fronts, replica, term, steps), parts.service())
+        : new UpstreamService(host, replica, term, parts.service(), steps, kafkaTopicChecks);
   }
 
   private void openShard(Replica replica, Leadership term) {

@@ -3,6 +3,7 @@ package dev.baton.core.service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.ClockSteps;
 import dev.baton.core.model.RetentionLimits;
@@ -30,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  * never disagree on what is kept, and the only timer is for the moment when the oldest chunk
  * expires. What seems to have expired goes only once the topic's config has been confirmed.
  *
- * <p>Three things hold expired chunks back: an open transaction, whose commit would be partial, the
- * consumers that have waited for it, and a pass of compaction, which a Trim of its inputs ends. All
- * give way once a disk needs the room.
+ * <p>Four things hold expired chunks back: an open transaction, whose commit would be partial, the
+ * consumers that have waited for it, an adopted Kafka that has yet to get them, and a pass of
+ * compaction, which a Trim of its inputs ends. All give way once a disk needs the room.
  */
 final class Retention {
 
@@ -262,7 +263,8 @@ final class Retention {
   /** No chunk that ends past this offset may go while the disks have room. */
   private long heldFrom() {
     long readTo = Math.min(data().stableOffset(), readers.offset());
-    return Math.min(readTo, yieldsToPass ? swappedTo() : Long.MAX_VALUE);
+    long sentTo = Math.min(readTo, Adoptions.unwrittenFrom(replica.route(), data().imports()));
+    return Math.min(sentTo, yieldsToPass ? swappedTo() : Long.MAX_VALUE);
   }
 
   /** The end of those that may go, or zero. */

@@ -1,22 +1,14 @@
 package dev.baton.core.service;
 
 import dev.baton.core.call.Service;
-import dev.baton.core.codec.Payloads;
-import dev.baton.core.history.PacedQueue;
-import dev.baton.core.leg.FullDisks;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Adoptions;
-import dev.baton.core.model.BatchLimit;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Entry;
-import dev.baton.core.proto.Import;
-import dev.baton.core.proto.KafkaBatch;
-import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -48,10 +40,7 @@ final class UpstreamService implements Service {
   private final Replica replica;
   private final Leadership term;
   private final Service data;
-  private final MemberClocks clocks;
-  private final Retention retention;
-  private final WriteBudget.Account writes;
-  private final PacedQueue history;
+  private final UpstreamSteps steps;
   private final KafkaTopicChecks topicChecks;
   private final List<Held> held = new ArrayList<>();
   private long heldBytes;
@@ -64,19 +53,13 @@ final class UpstreamService implements Service {
       Replica replica,
       Leadership term,
       Service data,
-      MemberClocks clocks,
-      Retention retention,
-      WriteBudget.Account writes,
-      PacedQueue history,
+      UpstreamSteps steps,
       KafkaTopicChecks topicChecks) {
     this.host = host;
     this.replica = replica;
     this.term = term;
     this.data = data;
-    this.clocks = clocks;
-    this.retention = retention;
-    this.writes = writes;
-    this.history = history;
+    this.steps = steps;
     this.topicChecks = topicChecks;
     // An Adopt may be among the entries that the term has inherited.
     term.whenOpen(this::releaseIfSettled);
@@ -125,7 +108,7 @@ final class UpstreamService implements Service {
   }
 
   /** Kafka would get neither a pending message nor the coordinator of an open transaction. */
-  private static boolean cannotGoBack(Entry write) {
+  static boolean cannotGoBack(Entry write) {
     Records batch = write.getRecords();
     return write.hasBegin() || batch.hasTransactional() || batch.getScheduledCount() > 0;
   }
@@ -138,20 +121,19 @@ final class UpstreamService implements Service {
   }
 
   private void admit(UpstreamChange change, Consumer<Reply> done) {
-    int bytes = change.getSerializedSize();
-    Reply tooLarge =
-        refusalForSize(change.hasProve() ? change.getProve().getTail() : change.getImport());
     if (change.hasLease()) {
       done.accept(takeLease(change.getLease()));
-    } else if (tooLarge != null) {
-      done.accept(tooLarge);
-    } else if (!change.hasImport()) {
-      propose(change, done);
-    } else if (change.getImport().getIsHistory()) {
-      history.add(bytes, spent -> copy(change, done.andThen(_ -> spent.accept(bytes))));
-    } else {
-      copy(change, done);
+      return;
     }
+    int returns = change.hasReturn() ? 1 : 0;
+    returnsUnderWay += returns;
+    steps.admit(
+        change,
+        reply -> {
+          returnsUnderWay -= returns;
+          releaseIfSettled();
+          done.accept(reply);
+        });
   }
 
   private Reply takeLease(UpstreamChange.Lease lease) {
@@ -161,86 +143,6 @@ final class UpstreamService implements Service {
     leaseEndMs = lease.getUntilMs();
     releaseIfSettled();
     return Replies.OK;
-  }
-
-  private @Nullable Reply refusalForSize(Import batches) {
-    for (KafkaBatch batch : batches.getBatchesList()) {
-      int bytes = batch.getPayload().size();
-      long limit =
-          bytes > BatchLimit.MIN_BYTES
-              ? Shares.leastOfAll(host, replica.route(), NodeState::getLargestBatch)
-              : Long.MAX_VALUE;
-      if (bytes > limit) {
-        return Replies.refused(Adoptions.tooLarge(batch.getBaseOffset(), bytes, limit)).toBuilder()
-            .setTooLarge(true)
-            .build();
-      }
-    }
-    return null;
-  }
-
-  private void copy(UpstreamChange change, Consumer<Reply> done) {
-    int bytes = change.getSerializedSize();
-    int full = FullDisks.refusingMember(host.directory(), replica.route().getLeg(), host.node());
-    if (full != 0 || bytes > writes.diskRoomBytes()) {
-      done.accept(Replies.of(Status.DISK_FULL, "a member's disk has no room for Kafka's records"));
-    } else if (host.journal().isOverrun()) {
-      done.accept(Replies.of(Status.OVERLOADED, "the journal is behind"));
-    } else {
-      writes.whenRoomFor(
-          bytes,
-          () -> {
-            writes.take(bytes);
-            propose(change, done.andThen(_ -> writes.giveBack(bytes)));
-          },
-          () -> done.accept(Replies.of(Status.NO_LEADER)));
-    }
-  }
-
-  private void propose(UpstreamChange change, Consumer<Reply> done) {
-    if (!Payloads.areIntact(change)) {
-      done.accept(Replies.of(Status.OVERLOADED, "a batch was damaged on its way from Kafka"));
-      return;
-    }
-    UpstreamChange.Builder stamped = change.toBuilder();
-    if (change.hasImport()) {
-      stamp(stamped.getImportBuilder());
-    } else if (change.hasProve()) {
-      stamp(stamped.getProveBuilder().getTailBuilder());
-    }
-    int returns = change.hasReturn() ? 1 : 0;
-    returnsUnderWay += returns;
-    term.propose(
-        Entry.newBuilder().setUpstream(stamped).setFeatureLevel(featureLevel()),
-        reply -> {
-          returnsUnderWay -= returns;
-          releaseIfSettled();
-          retention.onAppended();
-          done.accept(reply);
-        });
-  }
-
-  private void stamp(Import.Builder batches) {
-    batches
-        .setTombstoneMs(Long.MIN_VALUE)
-        .setAppendTimeMs(clocks.appendMs())
-        .setChunkBytes(retention.chunkBytes())
-        .setChunkMs(retention.chunkMs());
-    if (featureLevel() == FeatureLevel.EXACT_IMPORTS) {
-      batches.setFeatureLevel(FeatureLevel.EXACT_IMPORTS);
-    } else {
-      batches.clearProducersAsOf();
-    }
-    if (host.directory().nodeState().getFeatureLevel() < FeatureLevel.IMPORTED_FINGERPRINTS) {
-      batches.getBatchesBuilderList().forEach(KafkaBatch.Builder::clearFingerprint);
-    }
-  }
-
-  private int featureLevel() {
-    return Math.clamp(
-        host.directory().nodeState().getFeatureLevel(),
-        FeatureLevel.ADOPTION,
-        FeatureLevel.EXACT_IMPORTS);
   }
 
   private void hold(Held call) {

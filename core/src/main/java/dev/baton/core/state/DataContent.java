@@ -141,6 +141,16 @@ public final class DataContent implements Content {
     return imports;
   }
 
+  /** All of an adopted Kafka's log before this offset has been imported. */
+  public long copiedTo() {
+    return Math.max(imports.getCopiedTo(), records.nextOffset());
+  }
+
+  /** Whether a recovery has left no record there. */
+  public boolean hasGapAt(long offset) {
+    return records.skipGaps(offset) != offset;
+  }
+
   void setImports(ImportState state) {
     imports = state;
     if (transactions != null) {
@@ -277,6 +287,26 @@ public final class DataContent implements Content {
                     sent.getProducerId(), sent.getProducerEpoch(), sent.getFirstSequence())
         ? null
         : toRetry(stored);
+  }
+
+  /**
+   * What a plain idempotent batch would be told in place of being stored now, or null. It changes
+   * nothing, and is for a partition whose batches Apache Kafka stores.
+   */
+  public @Nullable Reply verdictOn(Records sent) {
+    Reply verdict = producers.verdictOn(sent);
+    return verdict == null ? barOf(sent) : Replies.isOk(verdict) ? toRetry(verdict) : verdict;
+  }
+
+  /** The answer for a batch that may be an old copy of a refused one, or null. */
+  public @Nullable Reply barOf(Records sent) {
+    return producers.bar(
+        sent.getProducerId(),
+        sent.getProducerEpoch(),
+        sent.getFirstSequence(),
+        sent.getFingerprint(),
+        true,
+        sent.getSentAfterIndex());
   }
 
   /**

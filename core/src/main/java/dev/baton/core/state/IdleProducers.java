@@ -85,6 +85,13 @@ final class IdleProducers {
     return blockOf(id) >= 0;
   }
 
+  @Nullable Idle find(long id) {
+    int block = blockOf(id);
+    return block < 0
+        ? null
+        : unpack(blocks.get(block)).stream().filter(it -> it.id == id).findAny().orElseThrow();
+  }
+
   @Nullable Idle remove(long id) {
     int block = blockOf(id);
     if (block < 0) {

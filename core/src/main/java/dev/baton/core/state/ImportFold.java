@@ -1,5 +1,7 @@
 package dev.baton.core.state;
 
+import static dev.baton.core.model.Adoptions.endOf;
+
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BatchHeaders;
@@ -41,9 +43,9 @@ final class ImportFold {
   /** The offset to fetch next, and the epoch before it, by which Kafka notices a diverged log. */
   Reply position() {
     return Reply.newBuilder()
-        .setOffset(copiedTo())
+        .setOffset(data.copiedTo())
         .setStartOffset(data.startOffset())
-        .setEndedEpoch(data.epochStarts().before(copiedTo()))
+        .setEndedEpoch(data.epochStarts().before(data.copiedTo()))
         .setImports(data.imports())
         .build();
   }
@@ -51,7 +53,7 @@ final class ImportFold {
   /** Whether the batches follow what has been copied, or all between has expired in Kafka. */
   boolean continuesWith(Import batches) {
     long from = batches.getFromOffset();
-    if (from < copiedTo() || from > Math.max(copiedTo(), batches.getLogStartOffset())) {
+    if (from < data.copiedTo() || from > Math.max(data.copiedTo(), batches.getLogStartOffset())) {
       return false;
     }
     long end = records.nextOffset();
@@ -163,11 +165,7 @@ final class ImportFold {
   void appendTail() {
     append(data.imports().getTail());
     dropTail();
-    records.skipTo(copiedTo());
-  }
-
-  private long copiedTo() {
-    return Math.max(data.imports().getCopiedTo(), records.nextOffset());
+    records.skipTo(data.copiedTo());
   }
 
   private static boolean isExact(Import batches) {
@@ -256,9 +254,5 @@ final class ImportFold {
             ? batches.getBatches(0).getBaseOffset()
             : batches.getFromOffset();
     return Math.min(batches.getLogStartOffset(), first);
-  }
-
-  private static long endOf(KafkaBatch batch) {
-    return batch.getBaseOffset() + batch.getCount();
   }
 }

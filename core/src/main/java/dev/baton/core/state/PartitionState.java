@@ -137,7 +137,7 @@ public final class PartitionState {
     endCompactionPass();
     Route.Builder next = RouteFold.open(route, entry.getOpen(), entry.getTerm());
     if (entry.getFeatureLevel() >= FeatureLevel.PROOFS
-        && !route.hasUpstream()
+        && !Routes.hasKafkasEpochs(route)
         && content instanceof DataContent data) {
       data.epochStarts().begin(next.getLeaderEpoch(), data.records().nextOffset());
     }

@@ -222,7 +222,7 @@ public final class ProducerTable {
   }
 
   /** Whether the producer's next sequence in that epoch lies beyond this one. */
-  boolean hasPassed(long id, int epoch, int sequence) {
+  public boolean hasPassed(long id, int epoch, int sequence) {
     byte[] row = rows.get(id);
     return row != null && Sequences.isBehind(row, epoch, sequence);
   }
@@ -271,24 +271,12 @@ public final class ProducerTable {
       long nowMs) {
     byte[] row = rows.get(id);
     Sequences known = row == null ? null : Sequences.of(row);
-    if (known != null && epoch < known.epoch()) {
-      return Replies.of(Status.STALE_PRODUCER_EPOCH, "the producer is at epoch " + known.epoch())
-          .toBuilder()
-          .setWasForgotten(
-              ProducerRanges.cover(forgotten, id, epoch)
-                  || ProducerRanges.cover(unrecorded, id, epoch))
-          .build();
-    }
-    if (known == null || epoch > known.epoch()) {
-      // Taking any other start would let a second batch in ahead of a first that was delayed.
-      if (first != 0 && !(known == null && resumes && !legacy)) {
-        return Replies.of(Status.SEQUENCE_GAP, "expected sequence 0, not " + first);
-      }
-      known = Sequences.startingAt(epoch, first);
-    }
-    Reply verdict = known.judge(first, count, fingerprint);
+    Reply verdict = judge(id, known, epoch, first, count, fingerprint, resumes);
     if (verdict != null) {
       return verdict;
+    }
+    if (known == null || epoch > known.epoch()) {
+      known = Sequences.startingAt(epoch, first);
     }
     boolean newWeek = Math.abs(nowMs - weekStartMs) >= WEEK_MS;
     known.add(offset, count, fingerprint, node, newWeek ? week + 1 : week, (int) (nowMs / 1000));
@@ -304,6 +292,53 @@ public final class ProducerTable {
       forgetIdlest(LEGACY_EVICTED_AT_ONCE, Long.MAX_VALUE);
     }
     return null;
+  }
+
+  /** The answer for a batch that is not its producer's next, or null. */
+  private @Nullable Reply judge(
+      long id,
+      @Nullable Sequences known,
+      int epoch,
+      int first,
+      int count,
+      int fingerprint,
+      boolean resumes) {
+    if (known != null && epoch < known.epoch()) {
+      return Replies.of(Status.STALE_PRODUCER_EPOCH, "the producer is at epoch " + known.epoch())
+          .toBuilder()
+          .setWasForgotten(
+              ProducerRanges.cover(forgotten, id, epoch)
+                  || ProducerRanges.cover(unrecorded, id, epoch))
+          .build();
+    }
+    if (known != null && epoch == known.epoch()) {
+      return known.judge(first, count, fingerprint);
+    }
+    // Taking any other start would let a second batch in ahead of a first that was delayed.
+    return first == 0 || (known == null && resumes && !legacy)
+        ? null
+        : Replies.of(Status.SEQUENCE_GAP, "expected sequence 0, not " + first);
+  }
+
+  /** What {@link #admit} would answer. It changes nothing. */
+  @Nullable Reply verdictOn(Records sent) {
+    long id = sent.getProducerId();
+    if (hasForgotten(id, sent.getProducerEpoch())) {
+      return FORGOTTEN;
+    }
+    byte[] row = rows.get(id);
+    IdleProducers.Idle resting = row == null ? idle.find(id) : null;
+    if (resting != null) {
+      row = Sequences.rowOf(resting, week, 0);
+    }
+    return judge(
+        id,
+        row == null ? null : Sequences.of(row),
+        sent.getProducerEpoch(),
+        sent.getFirstSequence(),
+        sent.getCount(),
+        sent.getFingerprint(),
+        sent.getPredecessor() == Records.Predecessor.NONE);
   }
 
   /**

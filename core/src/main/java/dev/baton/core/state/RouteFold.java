@@ -41,7 +41,9 @@ public final class RouteFold {
     Route.Builder next =
         route.toBuilder().setOpen(true).setLeader(open.getLeader()).setLeaderEpoch(epoch);
     if (open.getRestartIndex() == 0) {
-      return open.getRestartAtMs() == 0 || term == Ballot.FIRST_TERM || route.hasUpstream()
+      return open.getRestartAtMs() == 0
+              || term == Ballot.FIRST_TERM
+              || Routes.hasKafkasEpochs(route)
           ? next
           : restarted(next, open.getRestartAtMs());
     }
@@ -66,7 +68,7 @@ public final class RouteFold {
 
   /** Kafka's followers stop at a batch whose epoch is above the one that their controller gave. */
   private static int nextEpoch(Route route) {
-    return route.getLeaderEpoch() + (route.hasUpstream() ? 0 : 1);
+    return route.getLeaderEpoch() + (Routes.hasKafkasEpochs(route) ? 0 : 1);
   }
 
   static boolean admits(Route route, Plan plan) {

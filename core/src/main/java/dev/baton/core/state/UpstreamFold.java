@@ -33,10 +33,11 @@ import java.util.TreeSet;
  * </pre>
  *
  * Every step names the Kafka epoch that it rests on, and is refused if the route has gone past
- * that. So a step from a deposed leader of Baton, or a repeated one, does no harm.
+ * that. So a step from a deposed leader of Baton, or a repeated one, does no harm. A fronted
+ * partition shares Wish, Discard, Abandon and Detach, and has its other steps in {@link FrontFold}.
  */
 final class UpstreamFold {
-  private static final Reply OVERTAKEN = Replies.refused("a later step has overtaken this one");
+  static final Reply OVERTAKEN = Replies.refused("a later step has overtaken this one");
 
   private final Route.Builder route;
   private final DataContent data;
@@ -58,6 +59,10 @@ final class UpstreamFold {
       return change.hasDetach() || change.hasAbandon()
           ? Replies.OK
           : Replies.refused("the partition is not Kafka's");
+    }
+    if (upstream().getFronted() && (change.hasFront() || change.hasImport())) {
+      var front = new FrontFold(route, data, imports);
+      return change.hasFront() ? front.apply(change.getFront()) : front.copy(change.getImport());
     }
     return switch (change.getStepCase()) {
       case WISH -> wish(change.getWish());
@@ -174,14 +179,7 @@ final class UpstreamFold {
       return OVERTAKEN;
     }
     imports.appendTail();
-    new CompactionFold(data).endPass();
-    data.records().closeChunk();
-    data.crossings()
-        .add(
-            route.getLeg().getNumber(),
-            Seats.newBuilder().setCluster(Adoptions.KAFKA).build(),
-            Routes.seats(route.getLeg()),
-            data);
+    crossFromKafka(route, data);
     beginEpoch(adopt.getEpoch());
     upstream()
         .setPhase(Phase.ADOPTED)
@@ -190,6 +188,18 @@ final class UpstreamFold {
         .setAdoptedEpoch(adopt.getEpoch())
         .setAdoptedOffset(data.records().nextOffset());
     return Replies.OK;
+  }
+
+  /** Notes what has come from Kafka, for the move's report. */
+  static void crossFromKafka(Route.Builder route, DataContent data) {
+    new CompactionFold(data).endPass();
+    data.records().closeChunk();
+    data.crossings()
+        .add(
+            route.getLeg().getNumber(),
+            Seats.newBuilder().setCluster(Adoptions.KAFKA).build(),
+            Routes.seats(route.getLeg()),
+            data);
   }
 
   private Reply giveBack(UpstreamChange.Return order) {

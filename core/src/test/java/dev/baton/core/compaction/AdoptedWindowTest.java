@@ -59,6 +59,6 @@ class AdoptedWindowTest {
         new PartitionState(Samples.emptyPartition().toBuilder().setData(state).build()).data();
     var ages = new Ages();
     ages.advance(data, 1_000_000, new ClockSteps(List.of()), 0);
-    return new Window(data, policy, ages, feedsKafka);
+    return new Window(data, policy, ages, feedsKafka, Long.MAX_VALUE);
   }
 }

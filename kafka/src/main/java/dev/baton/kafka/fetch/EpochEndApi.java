@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
@@ -105,7 +106,7 @@ public final class EpochEndApi {
                         : Math.max(reply.getOffset(), reply.getNextOffset()));
           } else if (route == null
               || route.getVersion() < reply.getRouteVersion()
-              || route.hasUpstream()) {
+              || Routes.hasKafkasEpochs(route)) {
             answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
           } else if (exchange.client().profile().has(Trait.KEEPS_EPOCH_OF_DELETED_TOPIC)) {
             answer.setLeaderEpoch(route.getLeaderEpoch()).setEndOffset(reply.getStartOffset());

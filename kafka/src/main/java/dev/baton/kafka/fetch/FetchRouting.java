@@ -81,7 +81,7 @@ final class FetchRouting {
       poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return false;
     }
-    if (route.hasUpstream() && awaitsKafka(cursor, route)) {
+    if (Routes.hasKafkasEpochs(route) && awaitsKafka(cursor, route)) {
       return false;
     }
     if (cursor.leaderEpoch > route.getLeaderEpoch()) {

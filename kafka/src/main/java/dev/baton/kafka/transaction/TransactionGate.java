@@ -4,6 +4,7 @@ import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.Route;
 import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.ClientCall;
@@ -44,9 +45,13 @@ public final class TransactionGate {
     return mirror.catalog().featureLevel() >= FeatureLevel.TRANSACTIONS;
   }
 
-  /** Until an adopted Kafka is retired, only its coordinators know the producers. */
+  /**
+   * Until an adopted Kafka is retired, only its coordinators know the producers. If Baton is only
+   * its client, each partition refuses them until its release.
+   */
   public static boolean takesBatches(Mirror mirror) {
-    return isOpen(mirror) && !Adoptions.isUnderWay(mirror.catalog().adoptedKafka());
+    AdoptedKafka kafka = mirror.catalog().adoptedKafka();
+    return isOpen(mirror) && (!Adoptions.isUnderWay(kafka) || Adoptions.isAsClient(kafka));
   }
 
   /** The answer unless {@link #takesBatches}. In an adoption its producer can abort, and go on. */

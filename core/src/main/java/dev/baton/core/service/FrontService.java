@@ -1,0 +1,301 @@
+package dev.baton.core.service;
+
+import dev.baton.core.call.Service;
+import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.FrontChange;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Upstream;
+import dev.baton.core.proto.UpstreamChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands before the {@link DataService} of a partition that is adopted with a client's credentials.
+ * It runs the part that the phase needs, and changes the side that gives the offsets.
+ *
+ * <pre>
+ * SHADOWING   FrontCopy imports, and its Forwarder takes the writes
+ * ADOPTED     the DataService takes them, and WriteBack sends them on until the release
+ * </pre>
+ *
+ * A <b>switch</b> is a cut or a return. It holds new batches, awaits the answers to all others,
+ * waits until both logs end alike, and logs one entry. Before that entry it is only in memory.
+ */
+final class FrontService implements Service {
+  /** A switch that has not proposed its entry by then is given up. */
+  static final long MAX_SWITCH_MS = 1_500;
+
+  /** So that a switch that keeps failing leaves writes open most of the time. */
+  private static final long SWITCH_AGAIN_MS = 5_000;
+
+  /** A batch that the last leader has forwarded would end the way back, if it came after a cut. */
+  private static final long SETTLE_MS = 2_000;
+
+  private static final Reply NOT_COPIED =
+      Replies.of(Status.NOT_YET, "the partition has yet to be copied from Kafka");
+
+  private static final Reply CANNOT_GO_BACK =
+      Replies.refused(
+          "a partition takes no transactions or scheduled messages until it has left Kafka for"
+              + " good: run `baton move release` first");
+
+  private record Held(Request request, Consumer<Reply> done) {}
+
+  private record Forwarding(FrontCopy copy, NumberedBatches numbered) {}
+
+  private static final class Switch {
+    boolean hasAsked;
+    boolean isProposed;
+  }
+
+  private final FrontedPartition partition;
+  private final Service data;
+  private final List<Held> held = new ArrayList<>();
+  private @Nullable Forwarding forwarding;
+  private @Nullable WriteBack writeBack;
+  private @Nullable Switch underWay;
+  private long switchAtMs;
+
+  /** The batches that have been passed on, and have no answer. */
+  private int writing;
+
+  private boolean isOpen;
+  private boolean hasEnded;
+
+  FrontService(FrontedPartition partition, Service data) {
+    this.partition = partition;
+    this.data = data;
+    switchAtMs = partition.node().nowMs() + SETTLE_MS;
+    // An Adopt or a Return may be among the entries that the term has inherited.
+    partition.term().whenOpen(() -> partition.scheduler().soon(this::open));
+    partition.term().whenEnded(this::end);
+  }
+
+  @Override
+  public void handle(Request request, Consumer<Reply> done) {
+    Entry write = request.getWrite();
+    if (write.hasUpstream()) {
+      partition
+          .steps()
+          .admit(write.getUpstream(), done.andThen(_ -> partition.scheduler().soon(this::review)));
+    } else if (request.hasBarrier()) {
+      data.handle(request, bounds -> done.accept(withOpenEnd(bounds)));
+    } else if (!needsWriter(request)) {
+      data.handle(request, done);
+    } else if (isOpen && underWay == null) {
+      serve(request, done);
+    } else if (partition.node().written.take(request.getSerializedSize())) {
+      held.add(new Held(request, done));
+    } else {
+      done.accept(Replies.of(Status.OVERLOADED, "too many batches await Kafka"));
+    }
+  }
+
+  @Override
+  public boolean takesForked(Request request) {
+    return isOpen && underWay == null && isReleased() && data.takesForked(request);
+  }
+
+  private static boolean needsWriter(Request request) {
+    Entry write = request.getWrite();
+    return write.hasRecords()
+        || write.hasBegin()
+        || write.hasMarker()
+        || write.hasTrim()
+        || request.hasFindRetry();
+  }
+
+  private boolean isReleased() {
+    return !Adoptions.isUnreleased(partition.replica().route());
+  }
+
+  private void serve(Request request, Consumer<Reply> done) {
+    Entry write = request.getWrite();
+    if (isReleased()) {
+      data.handle(request, done);
+    } else if (write.hasBegin() || write.hasMarker()) {
+      // A refusal would only be retried. The transaction's batch gets one that its user sees.
+      done.accept(Reply.newBuilder().setEndedEmpty(write.hasMarker()).build());
+    } else if (UpstreamService.cannotGoBack(write)) {
+      done.accept(CANNOT_GO_BACK);
+    } else if (writeBack != null) {
+      serveHeld(request, writeBack, done);
+    } else if (write.hasTrim()) {
+      done.accept(Replies.refused("until the partition's cut, delete its records on Kafka"));
+    } else if (forwarding == null || !partition.upstream().getCaughtUp()) {
+      String fault = partition.upstream().getFault();
+      done.accept(fault.isEmpty() ? NOT_COPIED : Replies.of(Status.NOT_YET, fault));
+    } else if (request.hasFindRetry()) {
+      forwarding.copy().forwarder().findRetry(request, done);
+    } else if (write.getRecords().hasProducerId()) {
+      forwarding.copy().forwarder().forward(write.getRecords(), counted(done));
+    } else {
+      forwarding.numbered().forward(write.getRecords(), counted(done));
+    }
+  }
+
+  private void serveHeld(Request request, WriteBack toKafka, Consumer<Reply> done) {
+    long beforeOffset = request.getWrite().getTrim().getBeforeOffset();
+    if (Requests.isProduce(request)) {
+      data.handle(request, counted(done));
+    } else if (beforeOffset == 0
+        || beforeOffset > partition.data().endOffset()
+        || partition.upstream().getDiverged()) {
+      data.handle(request, done);
+    } else {
+      toKafka.release(
+          beforeOffset,
+          mayGo -> {
+            if (mayGo) {
+              data.handle(request, done);
+            } else {
+              done.accept(Replies.of(Status.NOT_YET, "Kafka does not have those records yet"));
+            }
+          });
+    }
+  }
+
+  private Consumer<Reply> counted(Consumer<Reply> done) {
+    writing++;
+    return reply -> {
+      done.accept(reply);
+      partition.node().host.stripes().onLoop(() -> partition.scheduler().soon(this::onAnswered));
+    };
+  }
+
+  private void onAnswered() {
+    writing--;
+    if (writeBack != null) {
+      writeBack.onAppended();
+    }
+    advanceSwitch();
+  }
+
+  /**
+   * Kafka's log is ahead of the copy, so no offset may be called out of range. A copy that is far
+   * behind would give a new consumer an old end.
+   */
+  private Reply withOpenEnd(Reply bounds) {
+    Upstream upstream = partition.upstream();
+    return Replies.isOk(bounds) && Routes.isOnKafka(partition.replica().route())
+        ? bounds.toBuilder()
+            .setNextOffset(Long.MAX_VALUE)
+            .setLedByKafka(
+                upstream.getPhase() == Upstream.Phase.SHADOWING && !upstream.getCaughtUp())
+            .build()
+        : bounds;
+  }
+
+  private void open() {
+    isOpen = true;
+    review();
+    releaseHeld();
+  }
+
+  private void end() {
+    hasEnded = true;
+    underWay = null;
+    followPhase();
+    takeHeld().forEach(it -> it.done().accept(Replies.of(Status.NO_LEADER)));
+  }
+
+  private void review() {
+    if (!isOpen) {
+      return;
+    }
+    followPhase();
+    boolean isReady =
+        forwarding != null
+            ? forwarding.copy().isReadyForCut()
+            : writeBack != null && writeBack.isReadyForReturn();
+    if (isReady && underWay == null && partition.node().nowMs() >= switchAtMs) {
+      var begun = new Switch();
+      underWay = begun;
+      partition.scheduler().after(MAX_SWITCH_MS, () -> giveUp(begun));
+      advanceSwitch();
+    }
+  }
+
+  private void followPhase() {
+    Upstream upstream = partition.upstream();
+    boolean isActive = !hasEnded && !isReleased();
+    boolean forwards =
+        isActive && upstream.getPhase() == Upstream.Phase.SHADOWING && upstream.hasWish();
+    boolean writesBack = isActive && upstream.getPhase() == Upstream.Phase.ADOPTED;
+    if (forwarding != null && !forwards) {
+      FrontCopy ended = forwarding.copy();
+      forwarding = null;
+      ended.stop();
+    }
+    if (writeBack != null && !writesBack) {
+      writeBack.stop();
+      writeBack = null;
+    }
+    if (forwarding == null && forwards) {
+      var copy = new FrontCopy(partition, data, this::review);
+      forwarding = new Forwarding(copy, new NumberedBatches(partition, copy.forwarder()));
+      copy.start();
+    }
+    if (writeBack == null && writesBack) {
+      writeBack = new WriteBack(partition, this::review);
+      writeBack.start();
+    }
+  }
+
+  private void advanceSwitch() {
+    Switch begun = underWay;
+    if (begun == null || begun.hasAsked || writing > 0) {
+      return;
+    }
+    begun.hasAsked = true;
+    Consumer<Optional<FrontChange.Builder>> finish =
+        entry -> entry.ifPresentOrElse(it -> propose(begun, it), () -> giveUp(begun));
+    if (forwarding != null) {
+      forwarding.copy().prepareCut(finish);
+    } else if (writeBack != null) {
+      writeBack.prepareReturn(finish);
+    }
+  }
+
+  private void propose(Switch begun, FrontChange.Builder entry) {
+    if (begun.equals(underWay)) {
+      begun.isProposed = true;
+      partition.log(UpstreamChange.newBuilder().setFront(entry), it -> finish(Replies.isOk(it)));
+    }
+  }
+
+  private void giveUp(Switch begun) {
+    if (begun.equals(underWay) && !begun.isProposed) {
+      finish(false);
+    }
+  }
+
+  private void finish(boolean hasSwitched) {
+    underWay = null;
+    switchAtMs = partition.node().nowMs() + (hasSwitched ? 0 : SWITCH_AGAIN_MS);
+    followPhase();
+    releaseHeld();
+  }
+
+  private void releaseHeld() {
+    if (underWay == null) {
+      takeHeld().forEach(it -> serve(it.request(), it.done()));
+    }
+  }
+
+  private List<Held> takeHeld() {
+    List<Held> all = List.copyOf(held);
+    held.clear();
+    all.forEach(it -> partition.node().written.giveBack(it.request().getSerializedSize()));
+    return all;
+  }
+}

@@ -1,0 +1,152 @@
+package dev.baton.core.state;
+
+import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.FrontChange;
+import dev.baton.core.proto.Import;
+import dev.baton.core.proto.ImportState;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Upstream;
+import dev.baton.core.proto.Upstream.Phase;
+import dev.baton.core.proto.WrittenBack;
+
+/**
+ * Folds in one step of a partition that Baton fronts, as a client of Apache Kafka.
+ *
+ * <pre>
+ * SHADOWING --Adopt-->   ADOPTED     direct writers are fenced, and the copy is at Kafka's end
+ * ADOPTED   --Return-->  SHADOWING   the operator wants it back, and Kafka has all of it
+ * SHADOWING --Diverge--> BROKEN      Kafka has lost records that were copied
+ * ADOPTED   --Diverge--> ADOPTED     Kafka's log differs from Baton's, so there is no way back
+ * </pre>
+ *
+ * A leader proposes a step for the state that it has folded. So each is refused if an entry that
+ * was then on its way has changed what it rests on.
+ */
+record FrontFold(Route.Builder route, DataContent data, ImportFold imports) {
+  private static final Reply OVERTAKEN = UpstreamFold.OVERTAKEN;
+
+  Reply apply(FrontChange change) {
+    return switch (change.getStepCase()) {
+      case NOTE -> note(change.getNote());
+      case ADOPT -> adopt(change.getAdopt());
+      case WRITTEN_BACK -> noteWritten(change.getWrittenBack());
+      case RETURN -> giveBack(change.getReturn().getWritten());
+      case DIVERGE -> diverge(change.getDiverge());
+      case STEP_NOT_SET -> Replies.refused("the entry has no step");
+    };
+  }
+
+  /** Clients know only Baton's leader epochs. Kafka's last one shows whether it truncates. */
+  Reply copy(Import fetched) {
+    if (!isIn(Phase.SHADOWING) || !imports.continuesWith(fetched)) {
+      return OVERTAKEN;
+    }
+    ImportState.Builder next = data.imports().toBuilder();
+    if (fetched.getBatchesCount() > 0) {
+      next.setLastEpoch(fetched.getBatchesList().getLast().getLeaderEpoch());
+    } else if (fetched.getFromOffset() > data.copiedTo()) {
+      next.clearLastEpoch();
+    }
+    data.setImports(next.build());
+    Import.Builder own = fetched.toBuilder();
+    own.getBatchesBuilderList().forEach(it -> it.setLeaderEpoch(route.getLeaderEpoch()));
+    imports.append(own.build());
+    if (fetched.getHasDirect()) {
+      upstream().clearQuiet();
+    }
+    return Replies.OK;
+  }
+
+  private Reply note(FrontChange.Note note) {
+    if (isIn(Phase.BROKEN) || upstream().getDiverged()) {
+      return OVERTAKEN;
+    }
+    imports.noteChecked(note.getCheckedTo());
+    upstream()
+        .setCaughtUp(note.getCaughtUp())
+        .setQuiet(note.getQuiet())
+        .setFault(note.getObstacle());
+    return Replies.OK;
+  }
+
+  private Reply adopt(FrontChange.Adopt adopt) {
+    if (!Adoptions.mayCut(upstream(), data.imports())
+        || data.hasOpenTransactions()
+        || adopt.getOffset() != data.copiedTo()) {
+      return OVERTAKEN;
+    }
+    // Baton's first record must get an offset that Kafka has not used, even for an empty batch.
+    data.records().skipTo(adopt.getOffset());
+    UpstreamFold.crossFromKafka(route, data);
+    var start =
+        WrittenBack.newBuilder()
+            .setOffset(adopt.getOffset())
+            .setLastEpoch(Adoptions.lastEpoch(data.imports()))
+            .setWriterId(adopt.getWriterId());
+    data.setImports(data.imports().toBuilder().setWrittenBack(start).build());
+    upstream()
+        .setPhase(Phase.ADOPTED)
+        .clearQuiet()
+        .clearFault()
+        // Zero would say that it has never been adopted.
+        .setAdoptedEpoch(Math.max(route.getLeaderEpoch(), 1))
+        .setAdoptedOffset(adopt.getOffset());
+    return Replies.OK;
+  }
+
+  private Reply noteWritten(WrittenBack written) {
+    if (!isOfThisHold(written)) {
+      return OVERTAKEN;
+    }
+    data.setImports(data.imports().toBuilder().setWrittenBack(written).build());
+    return Replies.OK;
+  }
+
+  private Reply giveBack(WrittenBack written) {
+    if (!isOfThisHold(written)
+        || upstream().getWish().getOnBaton()
+        || written.getOffset() != data.records().nextOffset()) {
+      return OVERTAKEN;
+    }
+    data.setImports(
+        data.imports().toBuilder()
+            .clearWrittenBack()
+            .setCopiedTo(written.getOffset())
+            .setLastEpoch(written.getLastEpoch())
+            .build());
+    data.crossings().clear();
+    upstream().setPhase(Phase.SHADOWING).setCaughtUp(true).clearFault();
+    return Replies.OK;
+  }
+
+  private Reply diverge(FrontChange.Diverge found) {
+    if (isIn(Phase.SHADOWING)) {
+      // The copy may have the only records of acknowledged writes. Only a later move gives it up.
+      upstream().setPhase(Phase.BROKEN).clearQuiet().getWishBuilder().setOnBaton(true);
+    } else if (isIn(Phase.ADOPTED) && !upstream().getLacksDirectWrites()) {
+      upstream().setDiverged(true).setLacksDirectWrites(found.getDirect());
+    } else {
+      return OVERTAKEN;
+    }
+    upstream().clearCaughtUp().setFault(found.getFault());
+    return Replies.OK;
+  }
+
+  private boolean isOfThisHold(WrittenBack written) {
+    WrittenBack logged = data.imports().getWrittenBack();
+    return isIn(Phase.ADOPTED)
+        && !upstream().getDiverged()
+        && written.getWriterId() == logged.getWriterId()
+        && written.getOffset() >= logged.getOffset();
+  }
+
+  private boolean isIn(Phase phase) {
+    return upstream().getPhase() == phase;
+  }
+
+  private Upstream.Builder upstream() {
+    return route.getUpstreamBuilder();
+  }
+}
