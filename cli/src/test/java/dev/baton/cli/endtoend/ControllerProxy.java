@@ -36,7 +36,7 @@ final class ControllerProxy implements AutoCloseable {
 
   private record Trap(BiPredicate<RequestHeader, String> matches, Runnable action) {}
 
-  private interface Pump {
+  interface Pump {
     void run() throws IOException;
   }
 
@@ -147,7 +147,7 @@ final class ControllerProxy implements AutoCloseable {
     }
   }
 
-  private static void pass(Socket from, Socket to, Consumer<ByteBuffer> beforeEach)
+  static void pass(Socket from, Socket to, Consumer<ByteBuffer> beforeEach)
       throws IOException {
     try (to) {
       var in = new DataInputStream(from.getInputStream());
@@ -165,7 +165,7 @@ final class ControllerProxy implements AutoCloseable {
     }
   }
 
-  private static void inBackground(Pump pump) {
+  static void inBackground(Pump pump) {
     Thread.ofVirtual()
         .start(
             () -> {

@@ -26,7 +26,7 @@ final class CountingWriter implements AutoCloseable {
   private static final long PAUSE_MS = 5;
 
   private final List<TopicPartition> partitions;
-  private final KafkaProducer<String, String> producer;
+  private volatile KafkaProducer<String, String> producer;
   private final Map<String, String> login;
   private final Thread thread;
   private final Queue<String> wrongs = new ConcurrentLinkedQueue<>();
@@ -40,12 +40,22 @@ final class CountingWriter implements AutoCloseable {
   }
 
   CountingWriter(String bootstrap, Map<String, String> login, List<TopicPartition> partitions) {
-    var settings = new HashMap<String, Object>(login);
-    settings.put("bootstrap.servers", bootstrap);
     this.partitions = partitions;
     this.login = login;
-    producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    producer = producerAt(bootstrap);
     thread = Thread.ofPlatform().start(this::write);
+  }
+
+  /** As an application that restarts with another address, and goes on counting. */
+  synchronized void repoint(String bootstrap) {
+    producer.close();
+    producer = producerAt(bootstrap);
+  }
+
+  private KafkaProducer<String, String> producerAt(String bootstrap) {
+    var settings = new HashMap<String, Object>(login);
+    settings.put("bootstrap.servers", bootstrap);
+    return new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
   }
 
   /** Returns once every partition has taken a write that was sent after the call. */
@@ -111,7 +121,7 @@ final class CountingWriter implements AutoCloseable {
     }
   }
 
-  private void send(TopicPartition partition, long number) {
+  private synchronized void send(TopicPartition partition, long number) {
     long sentNanos = System.nanoTime();
     var _ =
         producer.send(

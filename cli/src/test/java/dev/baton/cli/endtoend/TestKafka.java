@@ -7,6 +7,7 @@ import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.RealmFolder;
 import dev.baton.cli.option.AdoptOption;
+import dev.baton.core.model.AdoptedProperties;
 import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,6 +46,13 @@ final class TestKafka implements AfterEachCallback {
   private String jvmOptions = "-XX:TieredStopAtLevel=1";
 
   private Function<LocalNode, String> nodeConfig = _ -> "";
+
+  private String release = System.getenv().getOrDefault("KAFKA_VERSION", "");
+
+  /** For the brokers that {@link #up} starts, unless {@code KAFKA_VERSION} names one. */
+  void preferRelease(String version) {
+    release = release.isEmpty() ? version : release;
+  }
 
   /** For the brokers that {@link #up} starts. */
   void addJvmOption(String option) {
@@ -90,9 +98,7 @@ final class TestKafka implements AfterEachCallback {
     words.addAll(List.of("--brokers", brokers, "--set", "log.cleaner.dedupe.buffer.size=4000000"));
     Stream.of(configs).forEach(config -> words.addAll(List.of("--set", config)));
     words.addAll(options);
-    try (var script = new Program(Map.of("JAVA_TOOL_OPTIONS", jvmOptions), words.toArray())) {
-      script.awaitSuccess();
-    }
+    runScript(words.toArray());
     var settings = new HashMap<String, Object>(login);
     settings.putIfAbsent("bootstrap.servers", bootstrap());
     admin = Admin.create(settings);
@@ -146,7 +152,9 @@ final class TestKafka implements AfterEachCallback {
   Path propertiesFile(Map<String, String> login) throws IOException {
     var properties = new Properties();
     properties.put("bootstrap.servers", bootstrap());
-    properties.put("bootstrap.controllers", addresses(controllerPort(0)));
+    if (!AdoptedProperties.isAsClient(login)) {
+      properties.put("bootstrap.controllers", addresses(controllerPort(0)));
+    }
     properties.putAll(login);
     Path file = dir.resolve("adopt.properties");
     try (var out = Files.newOutputStream(file)) {
@@ -217,7 +225,14 @@ final class TestKafka implements AfterEachCallback {
   }
 
   void startStopped() throws IOException, InterruptedException {
-    Program.run(KafkaTools.SCRIPT, "up", dir, "--heap", "400m");
+    runScript(KafkaTools.SCRIPT, "up", dir, "--heap", "400m");
+  }
+
+  private void runScript(Object... words) throws IOException, InterruptedException {
+    var environment = Map.of("JAVA_TOOL_OPTIONS", jvmOptions, "KAFKA_VERSION", release);
+    try (var script = new Program(environment, words)) {
+      script.awaitSuccess();
+    }
   }
 
   void killAll() throws IOException, InterruptedException {
