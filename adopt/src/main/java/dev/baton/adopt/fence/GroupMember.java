@@ -103,6 +103,8 @@ record GroupMember(
   private CompletableFuture<Membership> sync(Membership id) {
     var request =
         new SyncGroupRequestData()
+            .setProtocolType(PROTOCOL)
+            .setProtocolName(PROTOCOL)
             .setGroupId(group)
             .setGroupInstanceId(INSTANCE_ID)
             .setMemberId(id.member())
