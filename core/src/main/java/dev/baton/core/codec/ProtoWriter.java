@@ -1,5 +1,8 @@
 package dev.baton.core.codec;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static dev.baton.core.model.Invariants.check;
@@ -20,6 +23,9 @@ public final class ProtoWriter {
 
   private static final int MAX_NESTED_BYTES = (1 << (7 * LENGTH_BYTES)) - 1;
   private static final int MAX_SCALAR_FIELD_BYTES = 15;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
 
   private static final int LARGE_BYTES = 4 << 20;
 
@@ -81,9 +87,7 @@ public final class ProtoWriter {
   }
 
   public void optionalNumber(int field, long value) {
-    reserve(MAX_SCALAR_FIELD_BYTES);
-    varint(field << 3 | WIRETYPE_VARINT);
-    varint(value);
+    tagAndVarint(field << 3 | WIRETYPE_VARINT, value);
   }
 
   public void flag(int field, boolean value) {
@@ -147,8 +151,24 @@ public final class ProtoWriter {
 
   private void openField(int field, int length) {
     reserve(MAX_SCALAR_FIELD_BYTES + length);
-    varint(field << 3 | WIRETYPE_LENGTH_DELIMITED);
-    varint(length);
+    tagAndVarint(field << 3 | WIRETYPE_LENGTH_DELIMITED, length);
+  }
+
+  /** A tag of one byte and a number of up to seven take one store, whatever the number's size. */
+  private void tagAndVarint(int tag, long value) {
+    reserve(MAX_SCALAR_FIELD_BYTES);
+    if (tag >= 0x80 || value >>> 49 != 0) {
+      varint(tag);
+      varint(value);
+      return;
+    }
+    long word = (value & 0x000000000FFFFFFFL) | (value & 0x00FFFFFFF0000000L) << 4;
+    word = (word & 0x00003FFF00003FFFL) | (word & 0x0FFFC0000FFFC000L) << 2;
+    word = (word & 0x007F007F007F007FL) | (word & 0x3F803F803F803F80L) << 1;
+    int bitsBeforeLastByte = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) & -Byte.SIZE;
+    word |= CONTINUATION_BITS & ((1L << bitsBeforeLastByte) - 1);
+    LONGS.set(bytes, size, word << Byte.SIZE | tag);
+    size += 2 + bitsBeforeLastByte / Byte.SIZE;
   }
 
   private void varint(long value) {
@@ -165,10 +185,13 @@ public final class ProtoWriter {
 
   private void reserve(int more) {
     if (more > bytes.length - size) {
-      int needed = Math.addExact(size, more);
-      // A snapshot is followed by a few bytes, for which it must not be doubled.
-      int ahead = needed < LARGE_BYTES ? 2 * size : Math.addExact(needed, needed / 8);
-      bytes = Arrays.copyOf(bytes, Math.max(needed, ahead));
+      grow(Math.addExact(size, more));
     }
+  }
+
+  private void grow(int needed) {
+    // A snapshot is followed by a few bytes, for which it must not be doubled.
+    int ahead = needed < LARGE_BYTES ? 2 * size : Math.addExact(needed, needed / 8);
+    bytes = Arrays.copyOf(bytes, Math.max(needed, ahead));
   }
 }

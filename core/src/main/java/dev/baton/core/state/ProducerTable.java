@@ -205,7 +205,7 @@ public final class ProducerTable {
    */
   @Nullable Reply keepEpochForCoordinator(RecordsView sent) {
     byte[] row = rows.get(sent.producerId);
-    int epoch = row == null ? sent.producerEpoch : Sequences.of(row).epoch();
+    int epoch = row == null ? sent.producerEpoch : Sequences.epochOf(row);
     if (sent.transactional == null) {
       return sent.producerEpoch > epoch && transactional.contains(sent.producerId)
           ? Replies.refused("only a transaction can start an epoch of a transactional producer")

@@ -121,6 +121,11 @@ final class Sequences {
     return it;
   }
 
+  /** It unpacks nothing else. */
+  static int epochOf(byte[] row) {
+    return OF_THREAD.get().cursor.at(row, LENGTH_BYTES).readInt();
+  }
+
   /** Whether a batch lies before the row's next sequence in its epoch. It unpacks nothing. */
   static boolean isBehind(byte[] row, int epoch, int first) {
     Varints in = OF_THREAD.get().cursor.at(row, LENGTH_BYTES);
