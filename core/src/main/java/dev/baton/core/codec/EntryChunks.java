@@ -51,6 +51,11 @@ final class EntryChunks {
     return open << CHUNK_BITS | (end - bytes);
   }
 
+  /** Takes back the end of the room that was last given. */
+  void shortenLast(int unusedBytes) {
+    end -= unusedBytes;
+  }
+
   void giveBack(int address) {
     int chunk = address >>> CHUNK_BITS;
     if (--entryCounts[chunk] > 0) {

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * number that holds its buffer's place and its size. So a log has no object for an entry, and
  * keeping or freeing one touches none of its memory.
  *
- * <p>Buffers come in a few {@link BufferSizes sizes}. The one given back last is taken first, while
- * it is still in the processor's cache. A follower keeps its entries for too long to gain by that,
- * so its small ones lie in {@link EntryChunks}, which may take twice what the spare buffers may.
+ * <p>Buffers come in a few {@link BufferSizes sizes}. An entry stays until its buffer has left the
+ * processor's cache, so small batches lie in {@link EntryChunks} instead, which may take twice what
+ * the spare buffers may.
  */
 public final class EntryPool {
   /** Pools share the buffers of larger entries, so only these may be used by several at once. */
@@ -92,31 +92,29 @@ public final class EntryPool {
 
   public long encode(Entry entry) {
     long handle = take(entry.getSerializedSize());
-    writer.reset(buffer(handle)).fieldsOf(entry);
+    writer.reset(buffer(handle), 0).fieldsOf(entry);
     return handle | writer.size();
   }
 
   public long encode(long leg, long term, Records sent, Stamp stamp) {
-    long handle = take(sent.getSerializedSize() + Stamp.MAX_BYTES);
-    writer.reset(buffer(handle)).number(Entry.LEG_FIELD_NUMBER, leg);
+    int mostBytes = sent.getSerializedSize() + Stamp.MAX_BYTES;
+    long handle = takeSideBySide(mostBytes);
+    writer.reset(buffer(handle), offset(handle)).number(Entry.LEG_FIELD_NUMBER, leg);
     writer.number(Entry.TERM_FIELD_NUMBER, term);
     stamp.writeEntry(writer, sent);
+    int bytes = writer.size() - offset(handle);
     check(
-        writer.array().length == buffer(handle).length,
+        bytes <= mostBytes && writer.array().length == buffer(handle).length,
         "a stamp fits the room that is left for it");
-    return handle | writer.size();
+    if (bits(handle) == IN_CHUNK) {
+      chunks.shortenLast(mostBytes - bytes);
+      use(bytes - mostBytes);
+    }
+    return handle | bytes;
   }
 
-  /** For a follower, whose entries stay until it folds several in. */
   public long copy(EncodedEntry entry) {
-    int address = chunks.take(entry.size());
-    long handle;
-    if (address == EntryChunks.NO_ROOM) {
-      handle = take(entry.size());
-    } else {
-      use(entry.size());
-      handle = (long) address << PLACE_SHIFT | (long) IN_CHUNK << BITS_SHIFT;
-    }
+    long handle = takeSideBySide(entry.size());
     entry.copyTo(buffer(handle), offset(handle));
     return handle | entry.size();
   }
@@ -179,6 +177,16 @@ public final class EntryPool {
   private void use(long bytes) {
     bytesInUse += bytes;
     usage.accept(bytes);
+  }
+
+  /** As {@link #take}, but in a chunk if there is room. */
+  private long takeSideBySide(int bytes) {
+    int address = chunks.take(bytes);
+    if (address == EntryChunks.NO_ROOM) {
+      return take(bytes);
+    }
+    use(bytes);
+    return (long) address << PLACE_SHIFT | (long) IN_CHUNK << BITS_SHIFT;
   }
 
   /** Gives a handle that lacks its size. */

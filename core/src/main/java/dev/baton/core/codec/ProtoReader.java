@@ -18,9 +18,10 @@ import java.util.List;
  * pointed at another, and says where a field's bytes lie. Bytes that are no message raise {@link
  * IllegalArgumentException}.
  *
- * <p>The {@code take} methods move on only if the next field is the one that they name, whose number
- * must be under 32. A reader that calls them in the order in which fields are written has no switch
- * to mispredict. It goes round again for any other order, and uses {@link #next} once none matches.
+ * <p>The {@code take} methods move on only if the next field is the one that they name, whose
+ * number must be under 32. A reader that calls them in the order in which fields are written has no
+ * switch to mispredict. It goes round again for any other order, and uses {@link #next} once none
+ * matches.
  */
 final class ProtoReader {
   private static final byte[] NOTHING = {};

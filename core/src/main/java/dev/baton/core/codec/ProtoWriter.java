@@ -1,8 +1,5 @@
 package dev.baton.core.codec;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static dev.baton.core.model.Invariants.check;
@@ -12,7 +9,10 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -72,10 +72,13 @@ public final class ProtoWriter {
     size = 0;
   }
 
-  /** Starts again, in another array. */
-  ProtoWriter reset(byte[] array) {
-    bytes = array;
-    size = 0;
+  /** Starts again, in another array. What lies before the offset counts as written. */
+  @SuppressWarnings("ReferenceEquality")
+  ProtoWriter reset(byte[] array, int offset) {
+    if (bytes != array) {
+      bytes = array; // A store of a reference costs a barrier.
+    }
+    size = offset;
     return this;
   }
 

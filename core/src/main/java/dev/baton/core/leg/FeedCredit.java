@@ -171,9 +171,13 @@ final class FeedCredit {
   /** The quorum will need it once a drained member stops, so it catches up before that. */
   private static boolean outlastsAnother(Replica replica, Feed feed) {
     NodeDirectory directory = replica.host().directory();
-    return !directory.isDraining(feed.node)
-        && replica.leg().getMembersList().stream()
-            .anyMatch(member -> directory.isDraining(member.getNode()));
+    Leadership term = replica.leadership();
+    for (int i = 0; term != null && i < term.members().size(); i++) {
+      if (directory.isDraining(term.members().node(i))) {
+        return !directory.isDraining(feed.node);
+      }
+    }
+    return false;
   }
 
   /**

@@ -52,25 +52,33 @@ final class DataService implements Service {
     private final Records records;
     private final Consumer<Reply> done;
 
+    // The batch has left the processor's cache by the time of its outcome.
+    private final int bytes;
+    private final boolean isTransactional;
+    private final boolean hasScheduled;
+
     ProposedBatch(Records sent, Records records, Consumer<Reply> done) {
       this.sent = sent;
       this.records = records;
       this.done = done;
+      bytes = records.getSerializedSize();
+      isTransactional = records.hasTransactional();
+      hasScheduled = records.getScheduledCount() > 0;
     }
 
     @Override
     public void accept(Reply reply) {
-      writes.giveBack(records.getSerializedSize());
+      writes.giveBack(bytes);
       if (reply.getStatus() == Status.AWAITS_MARKER) {
         host.stripes().onLoop(() -> appendUnparked(sent, done));
         return;
       }
-      if (records.hasTransactional()) {
+      if (isTransactional) {
         host.stripes().onLoop(transactions::onOpened);
       }
       outOfOrder.answerOrPark(sent, withEvidence(records, reply), done);
       retention.onAppended();
-      if (records.getScheduledCount() > 0) {
+      if (hasScheduled) {
         scheduledDelivery.onScheduled(records);
       }
     }

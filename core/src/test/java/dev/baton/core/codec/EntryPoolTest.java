@@ -22,13 +22,14 @@ class EntryPoolTest {
   private final Random random = new Random(1);
 
   @Test
-  void copiesStayIntactWhileOthersComeAndGoBeyondTheChunksLimit() {
+  void entriesStayIntactWhileOthersComeAndGoBeyondTheChunksLimit() {
     List<Kept> kept = new ArrayList<>();
     for (int step = 0; step < 40_000; step++) {
       // The pool fills to several times that limit, and empties again.
       boolean grows = step / 2_500 % 2 == 0;
       if (kept.isEmpty() || random.nextInt(10) < (grows ? 6 : 3)) {
-        kept.add(copy(random.nextInt(5_000)));
+        int bytes = random.nextInt(5_000);
+        kept.add(random.nextBoolean() ? copy(bytes) : encode(bytes));
       } else {
         giveBack(kept.remove(random.nextInt(kept.size())));
       }
@@ -39,11 +40,11 @@ class EntryPoolTest {
   }
 
   @Test
-  void steadyCopiesShareAFewArrays() {
+  void steadyEntriesShareAFewArrays() {
     Set<byte[]> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
     List<Kept> kept = new ArrayList<>();
     for (int step = 0; step < 10_000; step++) {
-      kept.add(copy(600));
+      kept.add(step % 2 == 0 ? copy(600) : encode(600));
       arrays.add(pool.read(kept.getLast().handle()).records().bytes());
       if (kept.size() > 150) {
         giveBack(kept.removeFirst());
@@ -54,13 +55,22 @@ class EntryPoolTest {
   }
 
   private Kept copy(int payloadBytes) {
+    Entry entry = entry(payloadBytes);
+    return new Kept(pool.copy(EncodedEntry.of(entry)), entry);
+  }
+
+  private Kept encode(int payloadBytes) {
+    Entry entry = entry(payloadBytes);
+    var blank = new Stamp(0, 0, Stamp.ABSENT, 0, Stamp.ABSENT);
+    return new Kept(pool.encode(0, 0, entry.getRecords(), blank), entry);
+  }
+
+  private Entry entry(int payloadBytes) {
     var payload = new byte[payloadBytes];
     random.nextBytes(payload);
-    Entry entry =
-        Entry.newBuilder()
-            .setRecords(Records.newBuilder().setPayload(ByteString.copyFrom(payload)))
-            .build();
-    return new Kept(pool.copy(EncodedEntry.of(entry)), entry);
+    return Entry.newBuilder()
+        .setRecords(Records.newBuilder().setPayload(ByteString.copyFrom(payload)))
+        .build();
   }
 
   private void giveBack(Kept kept) {
