@@ -38,6 +38,17 @@ class CacheIT {
     }
   }
 
+  /** A build may be trained on one host, and copied to another with an older processor. */
+  @Test
+  void aCachesClassesAreUsedButNotItsMachineCode() throws Exception {
+    Path cache = Files.createDirectories(cacheFolder()).resolve("command.aot");
+    versionWith("-XX:AOTCacheOutput=" + cache);
+
+    assertThat(versionWith("-Xlog:class+load,aot+codecache*"))
+        .contains("dev.baton.cli.Baton source: shared objects file")
+        .doesNotContain("AOT code entries");
+  }
+
   @Test
   void theJarsThatAnEarlierBuildLeftInItsFolderPlayNoPart() throws Exception {
     String version = Program.run(home.resolve("bin/baton"), "version");
@@ -76,6 +87,13 @@ class CacheIT {
 
     Files.createFile(Files.createDirectory(home.resolve("data")).resolve("identity"));
     assertThat(compilesAhead(config)).isFalse();
+  }
+
+  private String versionWith(String javaOptions) throws Exception {
+    var environment = Map.of("BATON_JAVA_OPTS", javaOptions);
+    try (var version = new Program(environment, home.resolve("bin/baton"), "version")) {
+      return version.awaitSuccess();
+    }
   }
 
   private boolean compilesAhead(Path config) throws Exception {
