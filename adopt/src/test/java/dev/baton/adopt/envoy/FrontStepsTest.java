@@ -3,6 +3,10 @@ package dev.baton.adopt.envoy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.adopt.envoy.FrontSteps.Writers;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Upstream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class FrontStepsTest {
   private final Upstream.Builder first = fronted();

@@ -3,12 +3,39 @@ package dev.baton.adopt.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.message.DescribeAclsRequestData;
+import org.apache.kafka.common.message.DescribeAclsResponseData;
+import org.apache.kafka.common.message.DescribeClientQuotasResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeAclsResponse;
+import org.apache.kafka.common.requests.DescribeClientQuotasResponse;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.junit.jupiter.api.Test;
 
 class KafkaPollTest {
   private static final Uuid ID = new Uuid(7, 7);
@@ -75,7 +102,9 @@ class KafkaPollTest {
     assertThat(Stream.generate(this::take).limit(20).map(KafkaPollTest::informantOf))
         .containsOnly(first);
 
-    brokers.stream().filter(it -> !it.equals(brokers.get(first))).forEach(it -> it.living.remove(first));
+    brokers.stream()
+        .filter(it -> !it.equals(brokers.get(first)))
+        .forEach(it -> it.living.remove(first));
     assertThat(informantOf(take())).isNotEqualTo(first);
   }
 
@@ -147,7 +176,8 @@ class KafkaPollTest {
     AbstractRequest request = builder.build();
     return CompletableFuture.completedFuture(
         switch (request.data()) {
-          case MetadataRequestData it -> new MetadataResponse(metadata(broker, it), request.version());
+          case MetadataRequestData it ->
+              new MetadataResponse(metadata(broker, it), request.version());
           case DescribeConfigsRequestData it -> new DescribeConfigsResponse(configs(it));
           case DescribeAclsRequestData _ ->
               new DescribeAclsResponse(
@@ -159,7 +189,9 @@ class KafkaPollTest {
   private MetadataResponseData metadata(Broker broker, MetadataRequestData request) {
     var answer = new MetadataResponseData().setClusterId(broker.cluster);
     for (int id : broker.living) {
-      answer.brokers().add(new MetadataResponseBroker().setNodeId(id).setHost("broker").setPort(9092 + id));
+      answer
+          .brokers()
+          .add(new MetadataResponseBroker().setNodeId(id).setHost("broker").setPort(9092 + id));
     }
     List<String> names =
         request.topics() == null
@@ -171,7 +203,12 @@ class KafkaPollTest {
         topic.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
       } else if (broker.topics.containsKey(name)) {
         topic.setTopicId(broker.topics.get(name));
-        topic.partitions().add(new MetadataResponsePartition().setReplicaNodes(List.of(0)).setIsrNodes(List.of(0)));
+        topic
+            .partitions()
+            .add(
+                new MetadataResponsePartition()
+                    .setReplicaNodes(List.of(0))
+                    .setIsrNodes(List.of(0)));
       } else {
         topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
       }
