@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param store "segments" or "packs"
  * @param clientThreads zero runs clients on the protocol loop
+ * @param peerThreads zero leaves the peers' sockets to the protocol loop
  * @param dataThreads the protocol loop is one of them
  */
 public record NodeConfig(
@@ -47,6 +48,7 @@ public record NodeConfig(
     Path secretFile,
     SecurityConfig security,
     int clientThreads,
+    int peerThreads,
     int dataThreads,
     long checkpointBytes,
     long scrubPeriodHours) {
@@ -81,6 +83,7 @@ public record NodeConfig(
           "tls.changeover",
           "allow.unencrypted",
           "client.threads",
+          "peer.threads",
           "data.threads",
           "checkpoint.bytes",
           "scrub.period.hours");
@@ -93,6 +96,13 @@ public record NodeConfig(
           .collect(Collectors.toUnmodifiableSet());
 
   private static final long DEFAULT_CHECKPOINT_BYTES = 128 << 20;
+
+  /**
+   * With few peers, a thread for their sockets takes 4 to 8% off the protocol loop, and a message
+   * costs about a tenth more CPU. So it is for a node whose loop is full while cores are idle. See
+   * journal/replicating-by-the-link.md.
+   */
+  private static final long DEFAULT_PEER_THREADS = 0;
 
   /**
    * Three threads take up to a fifth of the work off the protocol loop, but each message then costs
@@ -138,6 +148,7 @@ public record NodeConfig(
                 .optional("client.threads", number(0, 1024))
                 .orElse(clientThreadsFor(cores))
                 .intValue(),
+            settings.optional("peer.threads", number(0, 1)).orElse(DEFAULT_PEER_THREADS).intValue(),
             settings
                 .optional("data.threads", number(1, ForkedThreads.MAX_THREADS))
                 .orElse(DEFAULT_DATA_THREADS)

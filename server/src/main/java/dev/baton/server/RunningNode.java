@@ -33,6 +33,7 @@ import dev.baton.storage.NodeStorage;
 import dev.baton.storage.StoreFormat;
 import dev.baton.storage.disk.DiskFailedException;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -82,6 +83,7 @@ final class RunningNode implements AutoCloseable {
   private final EventLoopGroup acceptLoop = Sockets.newLoops("accept", 1);
 
   private final EventLoopGroup clientLoops;
+  private final EventLoop peerLoop;
   private final ExecutorService cleanerThread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("cleaner").daemon().factory());
   private final KafkaPort kafka;
@@ -100,6 +102,7 @@ final class RunningNode implements AutoCloseable {
 
     clientLoops =
         config.clientThreads() == 0 ? loop : Sockets.newLoops("clients", config.clientThreads());
+    peerLoop = config.peerThreads() == 0 ? loop : Sockets.newPromptLoop("peers");
     kafka = new KafkaPort(security.kafka(), loop, acceptLoop, clientLoops);
   }
 
@@ -167,7 +170,7 @@ final class RunningNode implements AutoCloseable {
 
   /** Closes every socket and ends the core. Any thread may call it, more than once. */
   void stop() {
-    var groups = List.of(acceptLoop, clientLoops, loop, transferLoop, adminLoop);
+    var groups = List.of(acceptLoop, clientLoops, loop, peerLoop, transferLoop, adminLoop);
     var endings =
         groups.stream()
             .map(group -> group.shutdownGracefully(0, STOP_TIMEOUT_MS, MILLISECONDS))
@@ -190,7 +193,8 @@ final class RunningNode implements AutoCloseable {
 
   private void open() throws StartupException {
     Secret secret = security.secret();
-    var links = new PeerNetwork(loop, secret, security.on(Port.PEER), config.peerConnectFrom());
+    var links =
+        new PeerNetwork(loop, peerLoop, secret, security.on(Port.PEER), config.peerConnectFrom());
     var transfers =
         new TransferClient(
             loop, transferLoop.next(), secret, security.on(Port.PEER), config.peerConnectFrom());
@@ -246,6 +250,7 @@ final class RunningNode implements AutoCloseable {
     var listener =
         new PeerListener(
             loop,
+            peerLoop,
             secret,
             security.on(Port.PEER),
             node::receive,

@@ -57,6 +57,11 @@ public class PacedLoop extends SingleThreadIoEventLoop {
     samplesKept = 2;
   }
 
+  /** For the loop itself. Counts towards a beat what another loop has read for it. */
+  public void countEvent() {
+    events++;
+  }
+
   /** For the loop itself. The time that its finished turns have taken. */
   protected long occupiedNanos() {
     return occupiedNanos;

@@ -10,12 +10,14 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -54,6 +56,12 @@ public final class Sockets {
         return new PacedLoop(this, thread);
       }
     };
+  }
+
+  /** One that never waits for a beat, as all that it passes on has been gathered already. */
+  public static EventLoop newPromptLoop(String name) {
+    return new SingleThreadIoEventLoop(
+        null, new DefaultThreadFactory(name, /* daemon= */ true), ioHandlers());
   }
 
   /**

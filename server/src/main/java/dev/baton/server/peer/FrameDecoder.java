@@ -9,11 +9,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a connection's bytes into envelopes, or fires a {@link PeerException}.
+ * Turns a connection's bytes into {@link Frame}s, or fires a {@link PeerException}.
  *
- * <p>A body that arrives in pieces is gathered in a pooled array of its own size. Netty's
- * length-field decoder would copy a large one again each time its buffer grew. As the length may be
- * damaged, a very large buffer is made only as the bytes do arrive.
+ * <p>A body is gathered in a pooled array of its own size. Netty's length-field decoder would copy
+ * a large one again each time its buffer grew. As the length may be damaged, a very large buffer is
+ * made only as the bytes do arrive.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
   /** Fired as bytes arrive that do not yet end a frame. */
@@ -40,9 +40,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
       if (failed) {
         in.skipBytes(in.readableBytes());
       } else if (partial != null) {
-        gather(context, partial, in);
+        gather(context, partial, in, out);
       } else if (in.readableBytes() >= EnvelopeCodec.HEADER_BYTES) {
-        begin(in, out);
+        gather(context, begin(in), in, out);
       }
     } catch (PeerException e) {
       failed = true;
@@ -50,29 +50,25 @@ final class FrameDecoder extends ByteToMessageDecoder {
     }
   }
 
-  private void begin(ByteBuf in, List<Object> out) throws PeerException {
+  private ProtoWriter begin(ByteBuf in) throws PeerException {
     length = in.readInt();
     checksum = in.readInt();
     if (length < 0 || length > EnvelopeCodec.MAX_BODY_BYTES) {
       throw new PeerException("a frame is larger than " + EnvelopeCodec.MAX_BODY_BYTES + " bytes");
     }
-    if (length <= in.readableBytes()) {
-      out.add(codec.decode(in, length, checksum, reader));
-    } else {
-      partial = codec.partial.take(Math.min(length, TRUSTED_BYTES));
-    }
+    return codec.bodies.take(Math.min(length, TRUSTED_BYTES));
   }
 
-  private void gather(ChannelHandlerContext context, ProtoWriter body, ByteBuf in)
+  private void gather(ChannelHandlerContext context, ProtoWriter body, ByteBuf in, List<Object> out)
       throws PeerException {
     int bytes = Math.min(in.readableBytes(), length - body.size());
     int at = body.skip(bytes);
     in.readBytes(body.array(), at, bytes);
     if (body.size() == length) {
       partial = null;
-      context.fireChannelRead(codec.decode(body.array(), length, checksum, reader));
-      codec.partial.giveBack(body);
+      out.add(new Frame(codec.decode(body.array(), length, checksum, reader), body, codec.bodies));
     } else {
+      partial = body;
       context.fireUserEventTriggered(Progress.PART_OF_A_FRAME);
     }
   }

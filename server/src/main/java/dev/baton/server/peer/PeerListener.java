@@ -15,6 +15,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The peer port. It only receives, and calls its consumers on the loop that it is given.
- * Connections for transfers are passed on.
+ * The peer port. It only receives. Its sockets and its own state belong to one loop, and it calls
+ * its consumers on the protocol loop, which may be the same. Connections for transfers are passed
+ * on.
  */
 public final class PeerListener {
   /** Hears that a peer's newest connection was closed in order. */
@@ -40,6 +42,7 @@ public final class PeerListener {
   private static final int MAX_HANDSHAKES = 2_048;
 
   private final ProtocolLoop loop;
+  private final EventLoop sockets;
   private final Secret secret;
   private final Encryption encryption;
   private final Consumer<EncodedEnvelope> receive;
@@ -55,6 +58,7 @@ public final class PeerListener {
 
   public PeerListener(
       ProtocolLoop loop,
+      EventLoop sockets,
       Secret secret,
       Encryption encryption,
       Consumer<EncodedEnvelope> receive,
@@ -63,6 +67,7 @@ public final class PeerListener {
       Consumer<Channel> transfers) {
     this.transfers = transfers;
     this.loop = loop;
+    this.sockets = sockets;
     this.secret = secret;
     this.encryption = encryption;
     this.receive = receive;
@@ -70,9 +75,9 @@ public final class PeerListener {
     this.closes = closes;
   }
 
-  /** The port stays open until the loop ends. */
+  /** The port stays open until its loop ends. */
   public ChannelFuture bind(InetSocketAddress address) {
-    return Sockets.listen(loop, address, this::accept, loop::fail);
+    return Sockets.listen(sockets, address, this::accept, loop::fail);
   }
 
   private void accept(SocketChannel channel) {
@@ -81,7 +86,7 @@ public final class PeerListener {
       var _ = channel.close();
       return;
     }
-    var connection = new Connection(accepted++, channel.remoteAddress().getHostString());
+    var connection = new Connection(accepted++, channel);
     unauthenticated.add(connection);
     encryption.accepted(channel);
     channel
@@ -95,19 +100,21 @@ public final class PeerListener {
   private final class Connection extends ChannelInboundHandlerAdapter {
     private final long number;
     private final String remoteHost;
+    private final Inbox inbox;
     private @Nullable Member sender;
     private @Nullable Ends ends;
 
-    Connection(long number, String remoteHost) {
+    Connection(long number, SocketChannel channel) {
       this.number = number;
-      this.remoteHost = remoteHost;
+      remoteHost = channel.remoteAddress().getHostString();
+      inbox = new Inbox(channel, loop, receive);
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       Member from = sender;
       if (event instanceof FrameDecoder.Progress && from != null) {
-        loop.guard(() -> stillReceiving.accept(from));
+        inbox.follow(() -> stillReceiving.accept(from));
       } else if (event
           instanceof Handshake.Authenticated(Handshake.Purpose purpose, boolean direct)) {
         Channel channel = context.channel();
@@ -126,22 +133,24 @@ public final class PeerListener {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      var envelope = (EncodedEnvelope) message;
+      var frame = (Frame) message;
+      EncodedEnvelope envelope = frame.envelope();
       if (sender != null && !sender.equals(envelope.header().getFrom())) {
         newest.remove(sender, this);
       }
       sender = envelope.header().getFrom();
       // An older connection stays open: a node may dial this one under two names.
       newest.merge(sender, this, (one, other) -> one.number > other.number ? one : other);
-      loop.guard(() -> receive.accept(envelope));
+      inbox.add(frame);
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
       unauthenticated.remove(this);
       Member lost = sender;
-      if (lost != null && newest.remove(lost, this) && !loop.isShuttingDown()) {
-        loop.guard(() -> closes.onClosed(lost, requireNonNull(ends)));
+      if (lost != null && newest.remove(lost, this) && !sockets.isShuttingDown()) {
+        Ends closed = requireNonNull(ends);
+        inbox.follow(() -> closes.onClosed(lost, closed));
       }
     }
 

@@ -8,6 +8,7 @@ import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.RateLimitedLog;
 import dev.baton.server.net.Secret;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -19,7 +20,10 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Sends envelopes, over one connection for each address. It belongs to one loop. */
+/**
+ * Sends envelopes, over one connection for each address. It belongs to the protocol loop, and its
+ * sockets may belong to another.
+ */
 public final class PeerNetwork implements Network {
   private static final int MAX_QUEUED_ENVELOPES = 256;
   private static final int MAX_QUEUED_BYTES = 4 << 20;
@@ -41,10 +45,14 @@ public final class PeerNetwork implements Network {
 
   /** Connections start from {@code localAddress}, or else from the one that the system picks. */
   public PeerNetwork(
-      ProtocolLoop loop, Secret secret, Encryption encryption, Optional<InetAddress> localAddress) {
+      ProtocolLoop loop,
+      EventLoop sockets,
+      Secret secret,
+      Encryption encryption,
+      Optional<InetAddress> localAddress) {
     this.loop = loop;
     this.dialer =
-        new Dialer(loop, Handshake.Purpose.LINK, secret, encryption, localAddress, loop::fail);
+        new Dialer(sockets, Handshake.Purpose.LINK, secret, encryption, localAddress, loop::fail);
   }
 
   @Override
@@ -166,7 +174,8 @@ public final class PeerNetwork implements Network {
       dialling = true;
       channel = null;
       var attempt = dialer.dial(address);
-      attempt.addListener(_ -> loop.guard(() -> dialled(attempt.getNow(), attempt.cause())));
+      attempt.addListener(
+          _ -> LoopBridge.run(loop, () -> dialled(attempt.getNow(), attempt.cause())));
     }
 
     private void dialled(@Nullable Channel opened, @Nullable Throwable failure) {

@@ -49,7 +49,7 @@ public final class TransferServer {
     this.store = store;
   }
 
-  /** Takes over an authenticated connection from the protocol loop. */
+  /** Takes over an authenticated connection from the peer port. */
   public void adopt(Channel channel) {
     channel.config().setAutoRead(false);
     channel.deregister().addListener(_ -> loop.register(channel).addListener(_ -> start(channel)));

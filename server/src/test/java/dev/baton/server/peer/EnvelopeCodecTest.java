@@ -124,11 +124,11 @@ class EnvelopeCodecTest {
 
   private EmbeddedChannel decoder() {
     var keeper =
-        new MessageToMessageDecoder<EncodedEnvelope>() {
+        new MessageToMessageDecoder<Frame>() {
           @Override
-          protected void decode(
-              ChannelHandlerContext context, EncodedEnvelope lent, List<Object> out) {
-            out.add(lent.parse());
+          protected void decode(ChannelHandlerContext context, Frame frame, List<Object> out) {
+            out.add(frame.envelope().parse());
+            frame.release();
           }
         };
     return new EmbeddedChannel(new FrameDecoder(codec), keeper);

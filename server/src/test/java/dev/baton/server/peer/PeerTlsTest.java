@@ -64,7 +64,7 @@ class PeerTlsTest {
   @Test
   void envelopesOfAnySizeArrive() throws Exception {
     String address = listen(tls(ours, HERE));
-    var network = new PeerNetwork(loop, secret, tls(ours, HERE), Optional.empty());
+    var network = new PeerNetwork(loop, loop, secret, tls(ours, HERE), Optional.empty());
     var envelopes = List.of(EnvelopeCodecTest.carrying(1), EnvelopeCodecTest.carrying(3_000_000));
 
     loop.execute(
@@ -144,6 +144,7 @@ class PeerTlsTest {
   private String listen(Encryption encryption) {
     var listener =
         new PeerListener(
+            loop,
             loop,
             secret,
             encryption,

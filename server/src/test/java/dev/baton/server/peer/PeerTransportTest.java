@@ -17,18 +17,22 @@ import dev.baton.server.TestNames;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
+import dev.baton.server.net.Sockets;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -41,9 +45,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sending and receiving halves together, on real sockets. */
 @Timeout(60)
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class PeerTransportTest {
   private static final Member ANN = Member.newBuilder().setNode(1).setIncarnation(11).build();
   private static final Envelope FROM_ANN = Envelope.newBuilder().setFrom(ANN).build();
@@ -55,9 +64,13 @@ class PeerTransportTest {
   private final BlockingQueue<Member> receiving = new LinkedBlockingQueue<>();
   private final List<ProtocolLoop> loops = new ArrayList<>();
 
+  private final Map<ProtocolLoop, EventLoop> socketLoops = new HashMap<>();
+
+  @Parameter boolean socketsHaveAThread;
+
   @AfterEach
-  void stop() {
-    loops.forEach(Loopback::stop);
+  void stopAll() {
+    loops.forEach(this::stop);
     assertThat(failures).isEmpty();
   }
 
@@ -97,7 +110,7 @@ class PeerTransportTest {
       sender.send(port, FROM_ANN);
       next(received);
 
-      Loopback.stop(first);
+      stop(first);
       sender.send(port, FROM_ANN);
       listen(newLoop(), port, received::add);
 
@@ -146,14 +159,14 @@ class PeerTransportTest {
       next(received);
     }
 
-    Loopback.stop(older.loop);
+    stop(older.loop);
     for (int turn = 0; turn < 2; turn++) {
       newer.send(port, FROM_ANN);
       next(received);
     }
     assertThat(lost).isEmpty();
 
-    Loopback.stop(newer.loop);
+    stop(newer.loop);
     assertThat(next(lost)).isEqualTo(ANN);
   }
 
@@ -180,7 +193,7 @@ class PeerTransportTest {
     var ending = new Sender(Optional.empty());
     ending.send(port, FROM_ANN);
     next(received);
-    Loopback.stop(ending.loop);
+    stop(ending.loop);
 
     assertThat(next(lost)).isEqualTo(ANN);
   }
@@ -283,7 +296,14 @@ class PeerTransportTest {
 
   private ProtocolLoop newLoop() {
     loops.add(new ProtocolLoop(failures::add));
-    return loops.getLast();
+    ProtocolLoop loop = loops.getLast();
+    socketLoops.put(loop, socketsHaveAThread ? Sockets.newPromptLoop("peers") : loop);
+    return loop;
+  }
+
+  private void stop(ProtocolLoop loop) {
+    Loopback.stop(loop);
+    Loopback.stop(socketLoops.get(loop));
   }
 
   private int listen(ProtocolLoop loop, int port, Consumer<Envelope> receive) {
@@ -294,6 +314,7 @@ class PeerTransportTest {
     var listener =
         new PeerListener(
             loop,
+            socketLoops.get(loop),
             new Secret(SECRET),
             Encryption.NONE,
             lent -> receive.accept(lent.parse()),
@@ -310,7 +331,8 @@ class PeerTransportTest {
     final PeerNetwork network;
 
     Sender(Optional<InetAddress> from) {
-      network = new PeerNetwork(loop, new Secret(SECRET), Encryption.NONE, from);
+      network =
+          new PeerNetwork(loop, socketLoops.get(loop), new Secret(SECRET), Encryption.NONE, from);
     }
 
     void send(int port, Envelope envelope) {

@@ -199,6 +199,7 @@ class TransferTest {
     var listener =
         new PeerListener(
             loop,
+            loop,
             secret,
             encryption,
             _ -> {},
