@@ -6,6 +6,7 @@
 
 **Fix.** A pause holds only while every former member says that it has all the history (`Copier.isPaused`). When in doubt the copy goes on, at its usual pace.
 
-**What is left.** Until that copy ends, a restarted node's `status` still calls the partition "at full strength".
+The status had the same fault, and called the partition "at full strength". Now a former member says in its history reports whether it has all from before the present leg, so that one which only lags is told from one that was emptied.
+Memory decides only for nodes of 0.8.0, which make no reports. Those of 0.9.0 and 0.10.0 do not make that difference, so their partitions count as degraded while they lag.
 
-**Test.** `CopyPaceStoriesTest.aHolderThatIsEmptiedWhileTheTargetIsDownEndsThePause`.
+**Test.** `CopyPaceStoriesTest.aHolderThatIsEmptiedWhileTheTargetIsDownEndsThePause` and `aTargetThatHasRestartedSeesThatAHolderWasEmptied`.

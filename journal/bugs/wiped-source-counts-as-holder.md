@@ -9,7 +9,7 @@ records were lost.
 
 **Fix.** Holders are counted by the offsets that they say they store, in [the census](last-copy-called-safe.md).
 A node that sees a former member come back on another disk also counts its partitions as degraded, and copies them at
-full speed (`EmptiedHolders`). That is kept in memory, so a node that restarts forgets it. No verdict rests on it.
+full speed (`EmptiedHolders`). A restart forgot that, so [the holder's own report](pause-stops-repair-after-restart.md) now decides.
 
 **Cost.** As there.
 

@@ -136,7 +136,8 @@ class OperatingTest {
   @Test
   void backSaysWhatItWillCopyAndIsRepeatedUntilItIsTaken() {
     var plan =
-        new MovePlan("new", "old", 9, 1_000, 3_000, 1, 1, List.of(), List.of(), false, null, null);
+        new MovePlan(
+            "new", "old", 9, 1_000, 3_000, 1, 1, List.of(), List.of(), false, null, null, null);
     node.on(AdminRoute.PLAN_MOVE_BACK, new Answer(200, plan));
     List<String> requests = node.on(AdminRoute.MOVE_BACK, Answer.notYet("no leader"), Answer.DONE);
     node.on(AdminRoute.MOVE_STATUS, move("running", true, 9, 0, 0));
@@ -418,7 +419,7 @@ class OperatingTest {
             sealed,
             "",
             new MoveStatus.Terms(List.of(), List.of(), 0, false, false, false, 0, 1),
-            new MoveStatus.Progress(0, 0, 0, 0, 0, null),
+            new MoveStatus.Progress(0, 0, 0, 0, 0, null, null),
             List.of(),
             null,
             null));

@@ -141,6 +141,7 @@ public final class KafkaService implements AutoCloseable {
   /** Visits each client loop, one after another, and ends on the protocol loop. */
   void addStats(NodeStats.Builder stats, Runnable done) {
     stats.setDeferredRequests(acceptor.deferredRequests());
+    stats.setFetchedBytes(acceptor.counts().fetchedBytes());
     CompletableFuture<Void> visits = CompletableFuture.completedFuture(null);
     for (var each : services.entrySet()) {
       visits = visits.thenRunAsync(() -> each.getValue().addStats(stats), each.getKey());

@@ -92,7 +92,7 @@ class AdminClientTest {
                 8,
                 "a gate",
                 new MoveStatus.Terms(List.of(), List.of("b"), 0, false, true, false, 0, 1),
-                new MoveStatus.Progress(0, 0, 0, 0, 0, null),
+                new MoveStatus.Progress(0, 0, 0, 0, 0, null, null),
                 List.of(new MoveStatus.Stuck("sealed", "why", "help", 9, 1, List.of("a-0"))),
                 new MoveCounts(1, 2, 3),
                 new MoveStatus.WayBack(1, 2, 3, 4, "a lag", new HoldLag(3, 0, 2_000, 7))));

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,7 @@ final class Stores implements DataFolder {
   private final List<Disk> withCheckpoints = new ArrayList<>();
 
   private final Set<RecordStore> proved = new LinkedHashSet<>();
+  private final ScratchFile scratch;
   private final ScrubMark scrubMark;
   private final TurnBackMark turnBackMark;
   private volatile TurnBackMark turnBackToSave = TurnBackMark.NONE;
@@ -107,6 +109,7 @@ final class Stores implements DataFolder {
                     new ClockMark(it.getLong(), it.getLong(), it.hasRemaining() ? it.getLong() : 0))
             .orElse(ClockMark.NONE);
     turnBackMark = TurnBackFile.load(disk);
+    scratch = new ScratchFile(disk, workers);
   }
 
   /**
@@ -198,6 +201,16 @@ final class Stores implements DataFolder {
   @Override
   public boolean isFreeing() {
     return all.stream().anyMatch(store -> !store.equals(current) && store.isFreeing());
+  }
+
+  @Override
+  public void writeScratch(int bytes, Consumer<Boolean> succeeded) {
+    scratch.write(bytes, succeeded);
+  }
+
+  @Override
+  public void dropScratch() {
+    scratch.drop();
   }
 
   @Override

@@ -40,7 +40,7 @@ public final class MoveText {
         """
         Move from %s to %s: %,d partitions%s
         History: %s to copy%s
-        Writes have moved after about %s, and the source is %s after about %s\
+        Writes have moved after about %s, and the source is %s after about %s%s\
         """
             .formatted(
                 plan.from(),
@@ -53,7 +53,8 @@ public final class MoveText {
                 plan.replicaBytes() == 0 ? "" : ", counting every replica",
                 time(plan.handoffSeconds()),
                 plan.hold() ? "held" : "released",
-                time(plan.seconds())));
+                time(plan.seconds()),
+                plan.limitedBy() == null ? "" : "\nThe copy is limited by " + plan.limitedBy()));
     if (plan.topics() != null && !plan.topics().isEmpty()) {
       text.add(of(plan.topics()));
     }
@@ -105,6 +106,20 @@ public final class MoveText {
                 Sizes.text(progress.bytesLeft()),
                 Sizes.text(progress.copyBytesPerSecond()),
                 Sizes.text(terms.copyBytesPerSecond())));
+    MoveStatus.Link link = progress.link();
+    if (link != null) {
+      text.add(
+          "Link: round trip %d ms (%d with no queue); nodes send %s/s to %s and %s/s back%s"
+              .formatted(
+                  link.roundTripMs(),
+                  link.leastRoundTripMs(),
+                  Sizes.text(link.toTarget()),
+                  move.to(),
+                  Sizes.text(link.toSource()),
+                  link.limit() == 0
+                      ? ""
+                      : ", limit %s/s each way".formatted(Sizes.text(link.limit()))));
+    }
     if (progress.secondsLeft() > 0) {
       text.add("Time left: about " + time(progress.secondsLeft()));
     }

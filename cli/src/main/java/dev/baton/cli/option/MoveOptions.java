@@ -74,7 +74,8 @@ public final class MoveOptions {
         names = "--accept",
         split = ",",
         paramLabel = "RISK",
-        description = "Go ahead in spite of these checks: replication, disk, health or clients.")
+        description =
+            "Go ahead in spite of these checks: replication, disk, link, health or clients.")
     @Nullable List<Risk> risks;
 
     public List<Risk> get() {

@@ -12,7 +12,7 @@ class MovePhaseTest {
   @CsvSource({"kafka, 50, true", "kafka, 0, false", "old, 50, false"})
   void withNoHoldOnlyAShareOfKafkaIsDoneWhileHeld(String from, int percent, boolean isDone) {
     var terms = new MoveStatus.Terms(List.of(), List.of(), percent, false, false, false, 0, 1);
-    var progress = new MoveStatus.Progress(0, 0, 0, 0, 0, null);
+    var progress = new MoveStatus.Progress(0, 0, 0, 0, 0, null, null);
     var move =
         new MoveStatus(
             1, from, "new", "running", true, 0, 0, 0, 0, 0, 4, 0, List.of(), 0, "", terms, progress,

@@ -2,6 +2,7 @@ package dev.baton.control.inquiry;
 
 import dev.baton.control.placement.DiskReports;
 import dev.baton.control.salvage.Salvager;
+import dev.baton.control.trial.Trials;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.KafkaOracle;
 import dev.baton.core.history.ReplicaInspector;
@@ -43,6 +44,7 @@ public final class Inquiries {
   private final StatsCollector stats;
   private final Salvager salvager;
   private final CensusAnswer census;
+  private final Trials trials;
   private final PendingReplies<Finding> awaited = new PendingReplies<>(NOTHING);
   private long retiringUntilMs = Long.MIN_VALUE;
   private KafkaOracle kafka = KafkaOracle.NONE;
@@ -55,7 +57,9 @@ public final class Inquiries {
       ReplicaInspector inspector,
       StatsCollector stats,
       Salvager salvager,
-      CensusAnswer census) {
+      CensusAnswer census,
+      Trials trials) {
+    this.trials = trials;
     this.census = census;
     this.salvager = salvager;
     this.stats = stats;
@@ -234,6 +238,9 @@ public final class Inquiries {
                   done.accept(
                       answer.map(Finding.newBuilder()::setKafka).orElseGet(Finding::newBuilder)));
       case DISK -> disk.report(report -> done.accept(Finding.newBuilder().setDisk(report)));
+      case TRIAL ->
+          trials.run(
+              inquiry.getTrial(), found -> done.accept(Finding.newBuilder().setTrial(found)));
       case PRODUCERS ->
           done.accept(
               counter

@@ -3,14 +3,18 @@ package dev.baton.control.inquiry;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Survey;
+import dev.baton.control.trial.Trials;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
+import dev.baton.core.history.HistoryRepair;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.DiskSpace;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
@@ -20,6 +24,7 @@ import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.service.ShardService;
@@ -28,6 +33,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Counts this node's part in a move when someone asks: its bytes, disk and links. */
 public final class NodeCounter {
@@ -36,17 +43,27 @@ public final class NodeCounter {
   private final CatalogCopy catalog;
   private final Calls calls;
   private final Meter copied;
+  private final Meter copiedFirst;
+  private final Trials trials;
 
   private DiskSpace disk = new DiskSpace(0, 0);
   private long latestMoveId;
   private long copiedBeforeMove;
 
-  public NodeCounter(Host host, Replicas replicas, CatalogCopy catalog, Calls calls, Meter copied) {
+  public NodeCounter(
+      Host host,
+      Replicas replicas,
+      CatalogCopy catalog,
+      Calls calls,
+      HistoryRepair repair,
+      Trials trials) {
     this.calls = calls;
     this.host = host;
     this.replicas = replicas;
     this.catalog = catalog;
-    this.copied = copied;
+    this.copied = repair.copied();
+    this.copiedFirst = repair.copiedFirst();
+    this.trials = trials;
   }
 
   public void setDiskSpace(DiskSpace space) {
@@ -120,6 +137,8 @@ public final class NodeCounter {
     if (host.cluster().equals(move.getTo())) {
       count
           .setCopiedBytes(copied.total() - copiedBeforeMove)
+          .setCrossingBytesPerSecond(copiedFirst.lastingPerSecond(host.scheduler().nowMs()))
+          .setLastingBytesPerSecond(copied.lastingPerSecond(host.scheduler().nowMs()))
           .setCopyBytesPerSecond(
               asked.getForPlan()
                   ? attainableCopyRate()
@@ -132,23 +151,29 @@ public final class NodeCounter {
         .forEach(count::addUnreachable);
     var out = new Way(move);
     var back = new Way(MoveScope.wayBack(move).build());
-    count.setWayBackBytes(0);
+    count.setWayBackBytes(0).setTried(trials.latest(move));
+    var written = new WritesByMinute(host.scheduler().wallClockMs());
     var heap = new HeapTally(host);
     Slices.run(
         host.scheduler(),
         replicas.all().iterator(),
         replica -> {
-          addBytes(replica, out, back, asked.getForPlan(), count);
+          addBytes(replica, out, back, asked.getForPlan() ? written : null, count);
           addHeap(replica, out, heap);
         },
         () -> {
-          count.setHeap(heap.count());
+          count.setHeap(heap.count()).putAllBytesByMinute(written.toMap());
           done.accept(count);
         });
   }
 
+  /** Only a plan has {@code written}. */
   private void addBytes(
-      Replica replica, Way out, Way back, boolean byTopic, NodeCount.Builder count) {
+      Replica replica,
+      Way out,
+      Way back,
+      @Nullable WritesByMinute written,
+      NodeCount.Builder count) {
     Topic topic = catalog.topic(replica.id().topic());
     if (replica.isDropped() || topic == null) {
       return;
@@ -162,11 +187,18 @@ public final class NodeCounter {
     count.setUnsentReplicaBytes(
         count.getUnsentReplicaBytes() + out.unsentReplicaBytes(replica, item));
     if (out.isCopyingHere(item)) {
-      count.setMissingBytes(count.getMissingBytes() + missingBytes(host, replica));
+      long missing = missingBytes(host, replica);
+      count.setMissingBytes(count.getMissingBytes() + missing);
+      if (Routes.isFirstToCopy(route, host.node())) {
+        count.setCrossingBytes(count.getCrossingBytes() + missing);
+      }
     } else if (replica.leadership() != null && out.scope.isToTake(item)) {
-      boolean begun = route.getCopyFirst() || out.copiesOnTarget(route) > 0;
+      boolean begun = out.copiesOnTarget(route) > 0;
       count.setUnsentBytes(count.getUnsentBytes() + (begun ? 0 : bytes(replica)));
-      if (byTopic) {
+      if (written != null) {
+        if (replica.id().isData()) {
+          replica.state().data().records().chunks().forEach(written::add);
+        }
         long others = count.getTopicBytesOrDefault(topic.getNumber(), 0);
         count.putTopicBytes(topic.getNumber(), others + bytes(replica));
       }
@@ -215,7 +247,7 @@ public final class NodeCounter {
 
     /** The leader counts the copies that do not exist, and each holder the holes in its own. */
     long unsentReplicaBytes(Replica replica, Survey.Item item) {
-      if (!scope.isToTake(item) || item.route().getCopyFirst()) {
+      if (!scope.isToTake(item) || isCopyingHere(item)) {
         return 0;
       }
       if (replica.leadership() != null) {
@@ -234,13 +266,29 @@ public final class NodeCounter {
       return entries == 0 ? 0 : entries * Math.ceilDiv(bytes(replica), replica.state().index());
     }
 
+    /** A node that is to copy first counts what it lacks only once it has been sent the state. */
     long copiesOnTarget(Route route) {
-      return Routes.otherHolders(route).stream()
+      HistoryHolders holders = host.routes().holders();
+      Stream<Integer> copying =
+          route.getPlanned().getNodesList().stream()
+              .filter(_ -> route.getCopyFirst())
+              .filter(
+                  node ->
+                      holders.has(route, node)
+                          || holders.lacks(route, node)
+                          || !makesReports(node));
+      return Stream.concat(Routes.otherHolders(route).stream(), copying)
+          .distinct()
           .filter(host.directory()::isUp)
           .map(host.directory()::info)
           .filter(node -> node != null && node.getCluster().equals(to))
           .count();
     }
+  }
+
+  private boolean makesReports(int node) {
+    NodeInfo info = host.directory().info(node);
+    return info == null || info.getMaxFeatureLevel() >= FeatureLevel.HISTORY_REPORTS;
   }
 
   static long bytes(Replica replica) {
@@ -270,9 +318,16 @@ public final class NodeCounter {
     return missing;
   }
 
-  /** A chunk is copied from its start, so what follows its first gap counts as missing. */
+  /** A chunk is copied from its start, while live writes may add to its end. */
   private static long missing(Host host, History history, Chunk chunk) {
-    long gap = host.store().firstMissing(history.key(), chunk.getFirstOffset());
-    return Math.max(0, chunk.getEndOffset() - gap);
+    long end = chunk.getEndOffset();
+    long missing = 0;
+    long from = host.store().firstMissing(history.key(), chunk.getFirstOffset());
+    while (from < end) {
+      long to = Math.clamp(host.store().firstHeld(history.key(), from), from + 1, end);
+      missing += to - from;
+      from = host.store().firstMissing(history.key(), to);
+    }
+    return missing;
   }
 }

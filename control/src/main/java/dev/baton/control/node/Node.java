@@ -21,6 +21,7 @@ import dev.baton.control.operator.NodeAudit;
 import dev.baton.control.operator.NodeOperator;
 import dev.baton.control.placement.Drainer;
 import dev.baton.control.salvage.Salvager;
+import dev.baton.control.trial.Trials;
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
@@ -179,6 +180,7 @@ public final class Node {
   private final Compactions compactions;
   private final Offers offers;
   private final EarlyCopies earlyCopies = new EarlyCopies();
+  private final Trials trials;
   private final NodeCounter counter;
   private final UsageCollector usage;
   private final Inquiries inquiries;
@@ -268,7 +270,8 @@ public final class Node {
     compactions = new Compactions(compaction);
     offers = new Offers(compaction, historyPeers, compactions);
     leftovers = new Leftovers(host, replicas, calls, ports.folder());
-    counter = new NodeCounter(host, replicas, catalog, calls, historyRepair.copied());
+    trials = new Trials(host, replicas, catalog, ports.transfers(), ports.folder());
+    counter = new NodeCounter(host, replicas, catalog, calls, historyRepair, trials);
     usage = new UsageCollector(host, replicas, catalog);
     inquiries =
         new Inquiries(
@@ -278,7 +281,8 @@ public final class Node {
             new ReplicaInspector(host, replicas, historyRepair, pacer),
             new StatsCollector(host, replicas, calls, usage, counter),
             new Salvager(host, replicas, checkpointer, ports.folder(), compaction, copyLags),
-            new CensusAnswer(host, replicas));
+            new CensusAnswer(host, replicas),
+            trials);
 
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
     directory.starvation().onStart(this::onUrgentChange);
@@ -394,6 +398,9 @@ public final class Node {
   public void serve(TransferRequest request, PackedBatches answer, Runnable done) {
     if (request.hasBusySender()) {
       stillReceiving(request.getBusySender());
+      done.run();
+    } else if (request.getFiller()) {
+      trials.fill(request, answer);
       done.run();
     } else if (running) {
       historyPeers.onTransfer(request, answer, done);

@@ -288,6 +288,7 @@ record KafkaPreflight(
         List.of(),
         move.getHold(),
         new MoveCounts(taken.size(), 0, alreadyThere),
-        shares);
+        shares,
+        null);
   }
 }

@@ -114,6 +114,7 @@ final class KafkaWatch {
         copied,
         left,
         advancing && (left == 0 || rate > 0) ? secondsLeft : -1,
+        null,
         null);
   }
 

@@ -1,10 +1,12 @@
 package dev.baton.control.operator;
 
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.inquiry.LinkReport;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.move.MoveScope.Phase;
 import dev.baton.control.move.Mover;
 import dev.baton.control.move.TargetHeap;
+import dev.baton.control.move.TargetShares;
 import dev.baton.control.placement.HealthGate;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.api.MoveCounts;
@@ -16,18 +18,21 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.ClusterLink;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -50,6 +55,8 @@ final class MoveWatch {
   /** Measured rates say little of what is to come until new terms have held this long. */
   private static final long WARM_AFTER_MS = 4_000;
 
+  private static final long TRUSTED_WITHIN_MS = 12_000;
+
   private record Change(String cluster, long atMs) {}
 
   private final Host host;
@@ -58,7 +65,9 @@ final class MoveWatch {
   private final NodeAdopter adopter;
   private final PartitionMap<Change> changes = new PartitionMap<>();
   private final Meter handoffs = new Meter();
-  private Map<Integer, NodeCount> counts = Map.of();
+  private final Map<Integer, NodeCount> counts = new TreeMap<>();
+  private final Map<Integer, Long> answeredAtMs = new HashMap<>();
+  private long keptMoveId;
   private long countedMoveId;
   private long countedAtMs;
   private long termsNonce;
@@ -88,13 +97,35 @@ final class MoveWatch {
             inquiries.count(
                 move,
                 false,
-                COUNT_PATIENCE_MS,
+                COUNT_PATIENCE_MS + 2 * roundTripMs(move),
                 fresh -> {
-                  counts = fresh;
+                  keepCounts(move, fresh);
                   answer.run();
                 });
           }
         });
+  }
+
+  /** A node that is late, as behind a full link, has not lost what it last counted. */
+  private void keepCounts(Move move, Map<Integer, NodeCount> fresh) {
+    if (keptMoveId != move.getFirstId()) {
+      keptMoveId = move.getFirstId();
+      counts.clear();
+    }
+    long nowMs = host.scheduler().nowMs();
+    counts.putAll(fresh);
+    fresh.keySet().forEach(node -> answeredAtMs.put(node, nowMs));
+    counts
+        .keySet()
+        .removeIf(
+            node ->
+                !host.directory().isUp(node)
+                    || nowMs - answeredAtMs.getOrDefault(node, nowMs) > 2 * MAX_RECOUNT_MS);
+  }
+
+  private long roundTripMs(Move move) {
+    ClusterLink link = host.peers().clusterLinks().between(move.getFrom(), move.getTo());
+    return link == null ? 0 : Math.min(link.figures().getRoundTripMs(), MIN_RECOUNT_MS);
   }
 
   private long recountMs() {
@@ -223,12 +254,7 @@ final class MoveWatch {
             : sum(NodeCount::getUnsentReplicaBytes) + sum(NodeCount::getMissingBytes);
     int targetNodes = host.directory().nodesOf(move.getTo()).size();
     boolean warm = termsAgeMs() >= WARM_AFTER_MS;
-    double assumed =
-        (double)
-                Math.min(
-                    MoveScope.copyBytesPerSecond(move), MoveScope.ASSUMED_COPY_BYTES_PER_SECOND)
-            * targetNodes;
-    double copySeconds = bytesLeft / (warm && copyRate > assumed * IDLE_SHARE ? copyRate : assumed);
+    double copySeconds = bytesLeft == 0 ? 0 : copySeconds(move, bytesLeft, targetNodes);
     double handoffSeconds =
         warm && handoffRate >= 1
             ? unsealed / handoffRate
@@ -242,7 +268,50 @@ final class MoveWatch {
         advancing ? (long) Math.ceil(Math.max(copySeconds, handoffSeconds)) : -1,
         waitsFor.isEmpty() || unsealed == 0 || move.getState() != Move.State.RUNNING
             ? null
-            : waitsFor);
+            : waitsFor,
+        LinkReport.of(host.directory(), move, counts).map(it -> describe(it, move)).orElse(null));
+  }
+
+  /**
+   * The other members copy a partition only after the first. So where the link is the limit, only
+   * what has yet to cross it tells the time.
+   */
+  private double copySeconds(Move move, long bytesLeft, int targetNodes) {
+    int nodes = Math.max(1, targetNodes);
+    long crossing = sum(NodeCount::getUnsentBytes) + sum(NodeCount::getCrossingBytes);
+    var expected =
+        new CopyTime(
+            move,
+            Measured.of(host.directory(), move, counts),
+            1.0 / nodes,
+            TargetShares.ZONES_OF_A_LEG,
+            0);
+    return expected.isLinkBound(crossing, bytesLeft / nodes)
+        ? crossing / likelyRate(expected.linkRate(), sum(NodeCount::getCrossingBytesPerSecond))
+        : bytesLeft
+            / likelyRate(
+                expected.nodeRate() * nodes,
+                sum(
+                    it ->
+                        it.hasTried()
+                            ? it.getLastingBytesPerSecond()
+                            : it.getCopyBytesPerSecond()));
+  }
+
+  /** A copy starts slowly, so its own rate takes the place of the expected one only bit by bit. */
+  private double likelyRate(double expected, long measured) {
+    long ageMs = termsAgeMs();
+    double trust = Math.clamp((ageMs - WARM_AFTER_MS) / (double) TRUSTED_WITHIN_MS, 0, 1);
+    return measured > expected * IDLE_SHARE ? trust * measured + (1 - trust) * expected : expected;
+  }
+
+  private static MoveStatus.Link describe(LinkReport link, Move move) {
+    return new MoveStatus.Link(
+        link.roundTripMs(),
+        link.leastRoundTripMs(),
+        link.toTarget().total(),
+        link.toSource().total(),
+        move.getLinkBytesPerSecond());
   }
 
   private long sum(ToLongFunction<NodeCount> figure) {

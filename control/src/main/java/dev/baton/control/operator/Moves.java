@@ -23,10 +23,12 @@ import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.MoveOrBuilder;
+import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -58,7 +60,8 @@ final class Moves {
   }
 
   void plan(MoveRequest request, Consumer<MovePlan> done, Consumer<Reply> failed) {
-    propose(request, failed, (current, next) -> check(current, next, request.accept(), done));
+    propose(
+        request, failed, (current, next) -> check(current, next, request.accept(), false, done));
   }
 
   void start(MoveRequest request, Consumer<Reply> answer) {
@@ -67,7 +70,7 @@ final class Moves {
   }
 
   void planBack(List<Risk> accept, Consumer<MovePlan> done, Consumer<Reply> failed) {
-    proposeBack(accept, failed, (current, next) -> check(current, next, accept, done));
+    proposeBack(accept, failed, (current, next) -> check(current, next, accept, false, done));
   }
 
   void back(List<Risk> accept, Consumer<Reply> answer) {
@@ -120,6 +123,7 @@ final class Moves {
                           current.toBuilder().clearHold(),
                           Stream.concat(accept.stream(), Stream.of(Risk.DISK, Risk.REPLICATION))
                               .toList(),
+                          true,
                           plan ->
                               Replies.then(_ -> release.run(), done)
                                   .accept(KafkaPreflight.verdictOnRelease(plan)))
@@ -343,14 +347,20 @@ final class Moves {
         current,
         next,
         accept,
+        true,
         plan ->
             plan.blocker()
                 .ifPresentOrElse(
                     check -> done.accept(Replies.refused(check.detail())),
-                    () -> write(current, next, done)));
+                    () -> write(current, next.setStartedMs(host.scheduler().wallClockMs()), done)));
   }
 
-  private void check(Move current, Move.Builder next, List<Risk> accept, Consumer<MovePlan> done) {
+  private void check(
+      Move current,
+      Move.Builder next,
+      List<Risk> accept,
+      boolean toStart,
+      Consumer<MovePlan> done) {
     Move move = next.build();
     if (move.getWithKafka()) {
       inquiries.count(
@@ -362,10 +372,9 @@ final class Moves {
                   .plan(conflict(current, move), done));
       return;
     }
-    inquiries.count(
+    countAndTry(
         move,
-        true,
-        COUNT_PATIENCE_MS,
+        toStart,
         counts ->
             tryPlacement(
                 move,
@@ -392,6 +401,17 @@ final class Moves {
                 }));
   }
 
+  /** The way back may be urgent, so it goes by the trials of the way out. */
+  private void countAndTry(Move move, boolean toStart, Consumer<Map<Integer, NodeCount>> done) {
+    inquiries.count(
+        move,
+        true,
+        COUNT_PATIENCE_MS,
+        move.getBack()
+            ? done
+            : counts -> new MoveTrial(host, inquiries, move).run(counts, toStart, done));
+  }
+
   private void tryPlacement(Move move, List<Integer> nodes, Consumer<Optional<String>> misfit) {
     inquiries.disks(
         nodes,
@@ -404,7 +424,7 @@ final class Moves {
   private Move.Builder numbered(Move current, Move.Builder next) {
     long id = current.getId() + 1;
     if (!isSame(current, next)) {
-      return next.setId(id).setFirstId(id).setStartedMs(host.scheduler().wallClockMs());
+      return next.setId(id).setFirstId(id);
     }
     boolean plansStand =
         current.getState() == Move.State.RUNNING

@@ -40,9 +40,6 @@ import java.util.stream.Stream;
 /** Checks a move that has not started, and estimates it, from what its nodes have counted. */
 final class Preflight {
 
-  /** A copy is followed by a flush and a check of its digests. */
-  private static final double COPY_OVERHEAD = 1.25;
-
   private final Host host;
   private final Access access;
   private final Move move;
@@ -62,6 +59,7 @@ final class Preflight {
   private final Set<Integer> topicNumbers = new TreeSet<>();
   private MoveCounts makeup = MoveCounts.NONE;
   private int moving;
+  private long newMembers;
 
   /** {@code misfit} says why a trial of the placement has failed, if it has. */
   Preflight(
@@ -96,6 +94,7 @@ final class Preflight {
     }
     moving++;
     Topic topic = item.topic();
+    newMembers += placer.replicas(item.id(), topic.getReplicas());
     if (placer.isTooSmallFor(item)) {
       lowered.add(item);
       if (placer.replicas(item.id(), topic.getReplicas()) < TopicSetting.minInSyncReplicas(topic)) {
@@ -112,27 +111,37 @@ final class Preflight {
   }
 
   /** That of the slowest target that has copied before, as in an earlier wave. */
-  private long copyBytesPerSecond() {
-    long measured =
-        counts.values().stream()
-            .mapToLong(NodeCount::getCopyBytesPerSecond)
-            .filter(rate -> rate > 0)
-            .min()
-            .orElse(MoveScope.ASSUMED_COPY_BYTES_PER_SECOND);
-    return Math.min(measured, MoveScope.copyBytesPerSecond(move));
+  private long copiedBefore() {
+    return counts.values().stream()
+        .mapToLong(NodeCount::getCopyBytesPerSecond)
+        .filter(rate -> rate > 0)
+        .min()
+        .orElse(0);
   }
 
   /** {@code conflict} is the other work that keeps this move from starting, if any. */
   MovePlan plan(Optional<String> conflict, RealmStatus status, MoveClients clients) {
     long handoffSeconds = Mover.secondsFor(moving, move, targets.size());
     long busiestBytes = room.busiestNodesBytes();
-    long copySeconds = (long) Math.ceil(COPY_OVERHEAD * busiestBytes / copyBytesPerSecond());
-    long seconds = Math.max(handoffSeconds, copySeconds);
+    long bytes = counts.values().stream().mapToLong(NodeCount::getUnsentBytes).sum();
+    double replicas = newMembers / (double) Math.max(1, moving);
+    var measured = Measured.of(host.directory(), move, counts);
+    var copy =
+        new CopyTime(
+            move,
+            measured,
+            busiestBytes / (double) Math.max(1, room.replicaBytes()),
+            replicas,
+            copiedBefore());
+    // What standbys lack crosses too.
+    long crossing = Math.max(bytes, (long) (room.replicaBytes() / Math.max(1, replicas)));
+    long seconds = Math.max(handoffSeconds, copy.seconds(crossing, busiestBytes));
+    var load = new LoadChecks(move, measured, accepted);
     return new MovePlan(
         move.getFrom(),
         move.getTo(),
         moving,
-        counts.values().stream().mapToLong(NodeCount::getUnsentBytes).sum(),
+        bytes,
         room.replicaBytes(),
         move.getCopyFirst() ? seconds : handoffSeconds,
         seconds,
@@ -148,12 +157,18 @@ final class Preflight {
                     disk(),
                     heap(),
                     clients.check(accepted)),
-                Stream.concat(missingListener().stream(), blockedUsers().stream()))
+                Stream.of(
+                        load.link().filter(_ -> !move.getBack()),
+                        load.diskSpeed(targets, replicas).filter(_ -> !move.getBack()),
+                        missingListener(),
+                        blockedUsers())
+                    .flatMap(Optional::stream))
             .toList(),
         clients.kinds(),
         move.getHold(),
         makeup,
-        List.copyOf(topics.values()));
+        List.copyOf(topics.values()),
+        busiestBytes == 0 ? null : copy.limit(crossing, busiestBytes));
   }
 
   private MovePlan.TopicShare emptyShare(Topic topic) {

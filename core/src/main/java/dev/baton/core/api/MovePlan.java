@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param clients the kinds of connected client that are at risk, of the topics that it takes
  * @param hold whether the source would keep its copies
  * @param counts none from a node of release 0.1.0, and likewise the topics
+ * @param limitedBy what decides the time of the copy, in words, if that is known
  */
 public record MovePlan(
     String from,
@@ -29,7 +30,8 @@ public record MovePlan(
     List<Client> clients,
     boolean hold,
     @Nullable MoveCounts counts,
-    @Nullable List<TopicShare> topics) {
+    @Nullable List<TopicShare> topics,
+    @Nullable String limitedBy) {
 
   /** The partitions that would move, by index, of all that the topic has; and their history. */
   public record TopicShare(String name, List<Integer> partitions, int of, long bytes) {}

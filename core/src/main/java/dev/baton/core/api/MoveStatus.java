@@ -53,6 +53,7 @@ public record MoveStatus(
    *
    * @param secondsLeft until the target has everything, or -1 while something holds the move up
    * @param waitsFor the node and resource that pace its handoffs, or null if none does
+   * @param link none for a move with Kafka, or from nodes of an earlier release
    */
   public record Progress(
       long handoffsPerSecond,
@@ -60,7 +61,18 @@ public record MoveStatus(
       long copiedBytes,
       long bytesLeft,
       long secondsLeft,
-      @Nullable String waitsFor) {}
+      @Nullable String waitsFor,
+      @Nullable Link link) {}
+
+  /**
+   * The link between the clusters. Rates are in bytes a second, and leave out what clients send
+   * over it directly.
+   *
+   * @param leastRoundTripMs with no queue
+   * @param limit the operator's, each way, or zero
+   */
+  public record Link(
+      int roundTripMs, int leastRoundTripMs, long toTarget, long toSource, long limit) {}
 
   /**
    * Partitions that wait for the same thing.

@@ -12,7 +12,8 @@ public interface Operator {
     REPLICATION,
     DISK,
     HEALTH,
-    CLIENTS
+    CLIENTS,
+    LINK
   }
 
   /**

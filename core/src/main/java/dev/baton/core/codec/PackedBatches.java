@@ -113,6 +113,18 @@ public final class PackedBatches {
     return bytes.slice(size - blockBytes, blockBytes);
   }
 
+  /**
+   * Makes it up to so many bytes of a repeated pattern, which are no batches and only try a link.
+   */
+  public void fill(byte[] pattern, int wantedBytes) {
+    int end = HEADER_BYTES + Math.clamp(wantedBytes, 0, bytes.limit() - HEADER_BYTES);
+    while (size < end) {
+      int part = Math.min(pattern.length, end - size);
+      bytes.put(size, pattern, 0, part);
+      size += part;
+    }
+  }
+
   /** All that was put in the room that {@link #offerBlock} gave. */
   public ByteBuffer blocks() {
     check(holdsBlocks(), "only blocks are read as blocks");

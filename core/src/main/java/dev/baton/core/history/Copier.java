@@ -71,6 +71,7 @@ final class Copier {
   private final Shortfalls shortfalls;
   private final Runnable onNoRoom;
   private final Meter copied = new Meter();
+  private final Meter copiedFirst = new Meter();
   private final Map<CopyNeed, JobsBySource> waiting = new EnumMap<>(CopyNeed.class);
   private final List<Job> paused = new ArrayList<>();
 
@@ -113,6 +114,10 @@ final class Copier {
 
   Meter copied() {
     return copied;
+  }
+
+  Meter copiedFirst() {
+    return copiedFirst;
   }
 
   /** Runs {@code done} when the holes are filled, or after a pause if no holder could help. */
@@ -401,6 +406,9 @@ final class Copier {
     }
     host.observer().copied(batches.payloadBytes());
     copied.add(batches.payloadBytes(), host.scheduler().nowMs());
+    if (Routes.isFirstToCopy(job.replica().route(), host.node())) {
+      copiedFirst.add(batches.payloadBytes(), host.scheduler().nowMs());
+    }
   }
 
   /** Waiting jobs, by the holder that each would ask first. */

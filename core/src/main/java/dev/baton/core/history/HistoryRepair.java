@@ -132,6 +132,11 @@ public final class HistoryRepair {
     return copier.copied();
   }
 
+  /** The part of them for which it was {@link Routes#isFirstToCopy}. */
+  public Meter copiedFirst() {
+    return copier.copiedFirst();
+  }
+
   /** To be called once in each of the pacer's intervals. */
   public void onInterval() {
     copier.onInterval();

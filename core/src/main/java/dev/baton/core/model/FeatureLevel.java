@@ -108,6 +108,9 @@ public final class FeatureLevel {
   /** A build that has it says how far its standbys are behind, at any level of the realm. */
   public static final int STANDBY_LAGS = 13;
 
+  /** A build that has it takes part in a plan's trials, at any level of the realm. */
+  public static final int TRIALS = 13;
+
   public static final int LATEST = 13;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

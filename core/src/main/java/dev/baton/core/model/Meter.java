@@ -12,7 +12,14 @@ public final class Meter {
   private static final double BUSY_MEMORY_MS = 60_000;
   private static final long MIN_BUSY_MS = 5_000;
 
+  private static final double LASTING_MEMORY_MS = 15_000;
+
+  /** After a pause this long, new work has begun. */
+  private static final long LASTING_PAUSE_MS = 30_000;
+
   private long total;
+  private double lasting;
+  private long lastingSinceMs;
   private double busyAmount;
   private double busyMs;
   private double recent;
@@ -25,6 +32,11 @@ public final class Meter {
       busyAmount = busyAmount * kept + amount;
       busyMs = busyMs * kept + pauseMs;
     }
+    if (total == 0 || pauseMs > LASTING_PAUSE_MS) {
+      lasting = 0;
+      lastingSinceMs = nowMs;
+    }
+    lasting = lastingAt(nowMs) + amount;
     recent = recentAt(nowMs) + amount;
     atMs = nowMs;
     total += amount;
@@ -50,6 +62,19 @@ public final class Meter {
     long present = (long) perSecond(nowMs);
     long sustained = sustainedPerSecond().orElse(present);
     return present > sustained / 2 && present < sustained * 2 ? sustained : present;
+  }
+
+  /** Over the last half minute or so, pauses included, or since the work began. */
+  public long lastingPerSecond(long nowMs) {
+    double filled =
+        1
+            - StrictMath.exp(
+                -Math.max(MEMORY_MS, (double) (nowMs - lastingSinceMs)) / LASTING_MEMORY_MS);
+    return (long) (lastingAt(nowMs) * 1000 / LASTING_MEMORY_MS / filled);
+  }
+
+  private double lastingAt(long nowMs) {
+    return lasting == 0 ? 0 : lasting * StrictMath.exp((atMs - nowMs) / LASTING_MEMORY_MS);
   }
 
   private double recentAt(long nowMs) {

@@ -99,6 +99,16 @@ public final class Routes {
     return route.hasLoan() && (route.hasPlanned() || route.getFormerCount() > 0);
   }
 
+  /**
+   * Whether a handoff's history goes to this node first, and from there to the other new members.
+   */
+  public static boolean isFirstToCopy(Route route, int node) {
+    return node
+        == (route.getCopyFirst() && route.hasPlanned()
+            ? route.getPlanned().getNodes(0)
+            : route.getLeader());
+  }
+
   public static boolean isStandby(Route route, int node) {
     return route.hasStandbys() && route.getStandbys().getNodesList().contains(node);
   }

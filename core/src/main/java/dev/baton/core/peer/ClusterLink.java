@@ -25,12 +25,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterLink {
   /** No round trip inside a region is this long. */
-  static final long DISTANT_MS = 10;
+  public static final long DISTANT_MS = 10;
 
   private static final double RATES_OVER_MS = 2_000;
 
   /** The part of a link's bytes that the headers of full packets leave. */
-  private static final double PAYLOAD_SHARE = 0.95;
+  public static final double PAYLOAD_SHARE = 0.95;
 
   /** An envelope's frame, the headers of its last packet, and TCP's answer to one that came. */
   private static final int BYTES_AROUND_AN_ENVELOPE = 100;

@@ -2,6 +2,7 @@ package dev.baton.core.port;
 
 import dev.baton.core.model.PartitionId;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What a node's disk keeps beside its journal and its store. */
 public interface DataFolder {
@@ -51,6 +52,15 @@ public interface DataFolder {
 
   /** Lets the store use what builds below the realm's feature level could not read. */
   void enterFeatureLevel(int level);
+
+  /**
+   * Writes and syncs so many bytes of a scratch file, to time the disk. One write may be under way.
+   * A failure harms nothing, and is only told.
+   */
+  void writeScratch(int bytes, Consumer<Boolean> succeeded);
+
+  /** Deletes that file in the background. */
+  void dropScratch();
 
   /** The mark that earlier runs have left. */
   TurnBackMark turnBackMark();

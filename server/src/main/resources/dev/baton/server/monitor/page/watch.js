@@ -33,6 +33,7 @@ const CLIENTS_POLL_MS = 10_000;
 const TIMEOUT_MS = 5000;
 const TREND_POINTS = 120;
 const LISTED_GROUPS = 8;
+const LINK_QUEUE_MS = 100;
 const TROUBLED = new Set(['down', 'lapsed']);
 const RESOURCES = {loop: 'CPU', disk: 'disk', link: 'network'};
 const SHADE_NAMES = {
@@ -52,6 +53,8 @@ const clusterCards = new Map();
 let details = null;
 let groups = [];
 let moving = false;
+/** A hold goes on using the link. */
+let followed = false;
 let heardAtMs = Date.now();
 
 function element(tag, className, ...children) {
@@ -87,6 +90,7 @@ function showHeader({status, move, phases}) {
   let state = move?.state === 'running' && details?.gate ? 'waiting' : move?.state;
   if (complete) state = phases.held > 0 ? 'held' : 'complete';
   moving = Boolean(move) && !complete;
+  followed = moving || Boolean(status.hold);
   $('#headline').textContent = move ? `${move.from} → ${move.to}` : 'no move';
   Object.assign($('#state'), {hidden: !move, textContent: state, className: `pill ${state}`});
   $('#timing').textContent = !move
@@ -205,6 +209,19 @@ function showHoldTile({status: {hold}}) {
       : `unknown for ${count(hold.unknownPartitions)} of ${count(hold.partitions)} partitions`,
     hold.ms,
     Boolean(lag),
+  );
+}
+
+function showLinkTile() {
+  const link = details?.progress.link;
+  hideTileUnless('Link, round trip', link);
+  if (!link) return;
+  showTile(
+    'Link, round trip',
+    wait(link.roundTripMs),
+    `${bytes(link.toTarget)}/s out, ${bytes(link.toSource)}/s back`,
+    link.roundTripMs,
+    link.roundTripMs - link.leastRoundTripMs >= LINK_QUEUE_MS,
   );
 }
 
@@ -386,6 +403,7 @@ const PARTS = [
   showWaitTiles,
   showTiles,
   showHoldTile,
+  showLinkTile,
   showDiskTile,
   showWarnings,
   showMap,
@@ -398,7 +416,7 @@ async function refresh() {
   $('main').classList.toggle('stale', !overview);
   if (overview) {
     heardAtMs = Date.now();
-    if (!moving || details?.id !== overview.move?.id) details = null;
+    if (!followed || details?.id !== overview.move?.id) details = null;
     $('main').hidden = false;
     rates.update(overview.vitals);
     disks.update(overview.vitals);
@@ -437,4 +455,6 @@ $('#sign-in').addEventListener('submit', (event) => {
 if (!sessionStorage.getItem('token')) askForToken('');
 poll(POLL_MS, refresh);
 poll(CLIENTS_POLL_MS, refreshClients);
-poll(MOVE_POLL_MS, async () => (details = moving ? await get('v1/move').catch(() => null) : null));
+poll(MOVE_POLL_MS, async () => {
+  details = followed ? await get('v1/move').catch(() => null) : null;
+});
