@@ -12,7 +12,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
 
-/** Three applications of the user "shop". Each has a topic, its writer and a group that reads it. */
+/**
+ * Three applications of the user "shop". Each has a topic, its writer and a group that reads it.
+ */
 final class Applications implements AutoCloseable {
   static final List<String> NAMES = List.of("shop.orders", "shop.carts", "open.clicks");
 

@@ -147,8 +147,7 @@ final class ControllerProxy implements AutoCloseable {
     }
   }
 
-  static void pass(Socket from, Socket to, Consumer<ByteBuffer> beforeEach)
-      throws IOException {
+  static void pass(Socket from, Socket to, Consumer<ByteBuffer> beforeEach) throws IOException {
     try (to) {
       var in = new DataInputStream(from.getInputStream());
       while (true) {

@@ -37,7 +37,10 @@ final class CountingGroup implements AutoCloseable {
 
   /** The partitions are all of one topic. */
   CountingGroup(
-      String name, String bootstrap, Map<String, String> settings, List<TopicPartition> partitions) {
+      String name,
+      String bootstrap,
+      Map<String, String> settings,
+      List<TopicPartition> partitions) {
     this.name = name;
     this.settings = settings;
     this.partitions = partitions;
@@ -91,10 +94,14 @@ final class CountingGroup implements AutoCloseable {
       var all = new HashMap<String, Object>(settings);
       all.putAll(
           Map.of(
-              "bootstrap.servers", bootstrap,
-              "group.id", name,
-              "enable.auto.commit", false,
-              "auto.offset.reset", "earliest"));
+              "bootstrap.servers",
+              bootstrap,
+              "group.id",
+              name,
+              "enable.auto.commit",
+              false,
+              "auto.offset.reset",
+              "earliest"));
       consumer = new KafkaConsumer<>(all, new StringDeserializer(), new StringDeserializer());
       thread = Thread.ofPlatform().daemon().start(this::run);
     }

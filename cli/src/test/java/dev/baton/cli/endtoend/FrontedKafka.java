@@ -10,12 +10,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -116,13 +119,14 @@ final class FrontedKafka {
     file.put("bootstrap.servers", direct());
     if (hasLogins) {
       String passwords =
-          USERS.stream().map(it -> " user_%s=\"%1$s-secret\"".formatted(it)).collect(Collectors.joining());
+          USERS.stream()
+              .map(it -> " user_%s=\"%1$s-secret\"".formatted(it))
+              .collect(Collectors.joining());
       Path users =
           Files.writeString(
               kafka.dir().resolve("users.conf"),
               PlainLoginModule.class.getName() + " required" + passwords + ";");
-      kafka.addNodeConfig(
-          _ -> "%nkafka.sasl=PLAIN%nkafka.plain.users.file=%s%n".formatted(users));
+      kafka.addNodeConfig(_ -> "%nkafka.sasl=PLAIN%nkafka.plain.users.file=%s%n".formatted(users));
     }
     System.out.println(Program.run(Program.BATON, "check-kafka", kafka.propertiesFile(file)));
     kafka.adoptBy(realm, 3, file);
@@ -184,6 +188,21 @@ final class FrontedKafka {
     return realm.bootstrap("new");
   }
 
+  Node leader(String bootstrap, TopicPartition partition) throws Exception {
+    var leader = new AtomicReference<Node>();
+    try (Admin admin = Admin.create(client("shop", bootstrap))) {
+      Program.await(
+          partition + " has a leader",
+          () -> {
+            var topics = admin.describeTopics(List.of(partition.topic())).allTopicNames().get();
+            leader.set(
+                topics.get(partition.topic()).partitions().get(partition.partition()).leader());
+            return leader.get() != null && !leader.get().isEmpty();
+          });
+    }
+    return leader.get();
+  }
+
   Map<String, String> login(String user) {
     return hasLogins
         ? Map.of(
@@ -218,7 +237,8 @@ final class FrontedKafka {
   /** Joins the group on Kafka, and leaves again. It throws what a forgotten consumer would meet. */
   void visitOnKafka(String group, String topic, String protocol) throws Exception {
     Map<String, Object> settings = client("shop", direct());
-    settings.putAll(Map.of("group.id", group, "group.protocol", protocol, "enable.auto.commit", false));
+    settings.putAll(
+        Map.of("group.id", group, "group.protocol", protocol, "enable.auto.commit", false));
     var text = new StringDeserializer();
     try (var consumer = new KafkaConsumer<>(settings, text, text)) {
       consumer.subscribe(List.of(topic));
