@@ -28,6 +28,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ final class Copier {
       Map<PartitionId, Long> passedOver,
       Set<PartitionId> copiedTo,
       SideCopies sideCopies,
+      ObjLongConsumer<PartitionId> onAdded,
       Runnable done) {}
 
   private record Waiting(Job job, SideCopies.Copy copy) {}
@@ -120,8 +122,17 @@ final class Copier {
     return copiedFirst;
   }
 
-  /** Runs {@code done} when the holes are filled, or after a pause if no holder could help. */
-  void copy(Replica replica, int skip, boolean onlyRecent, Runnable done) {
+  /**
+   * Runs {@code done} when the holes are filled, or after a pause if no holder could help.
+   *
+   * @param onAdded told the history and the first offset of each addition to the store
+   */
+  void copy(
+      Replica replica,
+      int skip,
+      boolean onlyRecent,
+      ObjLongConsumer<PartitionId> onAdded,
+      Runnable done) {
     var recent = new RecentHoles(replica, host.store());
     enqueue(
         new Job(
@@ -132,6 +143,7 @@ final class Copier {
             new HashMap<>(0),
             new HashSet<>(0),
             new SideCopies(),
+            onAdded,
             done),
         false);
     next();
@@ -403,6 +415,7 @@ final class Copier {
       // What lies beyond the state comes with its entries, unless its cluster is abandoned first.
       long from = Math.max(history.retainedFrom(), history.skipGaps(hole.offset()));
       host.store().addCopied(history.key(), batches, from, hole.endOffset());
+      job.onAdded().accept(history.key(), from);
     }
     host.observer().copied(batches.payloadBytes());
     copied.add(batches.payloadBytes(), host.scheduler().nowMs());

@@ -18,7 +18,6 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.Slots;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -40,9 +39,10 @@ import org.jspecify.annotations.Nullable;
  * a hole in a stand-in      wait for the member that it replaces, as StandIns allows
  * a hole since a move       copy that first, whatever the leader lacks
  * a hole in the store       copy: a leader from anyone, a follower once its leader has all it can get
+ * a few chunks are filled   flush, and check them while the copy goes on
  * the holes are filled      flush, and check the digests of what was copied
  * no hole, not yet a member report to a plan that copies first
- * no hole, leg unreleased   flush, check the digests if others are to let go, and report
+ * no hole, leg unreleased   flush, check the digests that ReleaseChecks names, and report
  * a digest differs          remove that chunk, which leaves a hole
  * either, after a report    take the report back
  * </pre>
@@ -59,6 +59,7 @@ public final class HistoryRepair {
   }
 
   private static final class Progress {
+    final ReleaseChecks checks;
     boolean busy;
 
     /** The leg for which the history was last found durable and whole. */
@@ -94,6 +95,10 @@ public final class HistoryRepair {
     @Nullable PartitionState reclaimedFor;
 
     int failures;
+
+    Progress(int node) {
+      checks = new ReleaseChecks(node);
+    }
   }
 
   private final Host host;
@@ -180,6 +185,7 @@ public final class HistoryRepair {
       state.verified.removeIf(piece -> !verifier.isHeld(piece));
     }
     Route route = replica.route();
+    state.checks.onRoute(route);
     if (route.getUnreleased() && state.reportedInLeg == leg && state.heldInLeg != leg) {
       report(replica, Releases.NO_LEG);
     }
@@ -198,20 +204,18 @@ public final class HistoryRepair {
             });
       } else if (replica.leadership() != null || replica.leaderHasHistory()) {
         Runnable resume = occupy(replica, state);
-        noteHoles(replica, state);
-        copier.copy(
+        copy(
             replica,
-            state.failures,
+            state,
             /* onlyRecent= */ false,
             () -> {
               state.copiedInLeg = leg;
               resume.run();
             });
       } else if (new RecentHoles(replica, host.store()).next() != null) {
-        noteHoles(replica, state);
-        copier.copy(replica, state.failures, /* onlyRecent= */ true, occupy(replica, state));
+        copy(replica, state, /* onlyRecent= */ true, occupy(replica, state));
       }
-    } else if (state.unflushed && !(state.unchecked.isEmpty() && isDueForRelease(replica))) {
+    } else if (state.unflushed && !(state.unchecked.isEmpty() && ReleaseChecks.isDue(replica))) {
       // No journal has what was copied, so a crash would undo the repair until it is flushed.
       flush(replica, state, occupy(replica, state));
     } else if (!state.unchecked.isEmpty()) {
@@ -307,7 +311,7 @@ public final class HistoryRepair {
   }
 
   private Progress progressOf(Replica replica) {
-    return progress.computeIfAbsent(replica.id(), _ -> new Progress());
+    return progress.computeIfAbsent(replica.id(), _ -> new Progress(host.node()));
   }
 
   /** Starts a step, and returns the action that ends it. */
@@ -344,6 +348,14 @@ public final class HistoryRepair {
             });
   }
 
+  private void copy(Replica replica, Progress state, boolean onlyRecent, Runnable done) {
+    noteHoles(replica, state);
+    var checks =
+        new TrailingChecks(
+            host, verifier, replica, (piece, good) -> onCopyChecked(replica, state, piece, good));
+    copier.copy(replica, state.failures, onlyRecent, checks::onAdded, () -> checks.end(done));
+  }
+
   private void noteHoles(Replica replica, Progress state) {
     state.unflushed = true;
     state.atRiskInACrash = true;
@@ -355,7 +367,7 @@ public final class HistoryRepair {
     // An open chunk is another piece with each batch that joins it.
     state.unchecked.removeIf(piece -> !verifier.isHeld(piece));
     pieces(replica)
-        .filter(piece -> !verifier.isHeld(piece) && !isCheckedForRelease(replica, piece))
+        .filter(piece -> !verifier.isHeld(piece) && !state.checks.cover(replica, piece))
         .forEach(state.unchecked::add);
   }
 
@@ -370,30 +382,21 @@ public final class HistoryRepair {
         piece.key(),
         piece.chunk(),
         good -> {
-          state.failures += good ? 0 : 1;
+          onCopyChecked(replica, state, piece, good);
           done.run();
         });
   }
 
-  /** Whether a report is still to come, which begins with a flush. */
-  private static boolean isDueForRelease(Replica replica) {
-    return replica.mayTakePart() && replica.route().getUnreleased();
-  }
-
-  private static boolean isCheckedForRelease(Replica replica, Piece piece) {
-    return isDueForRelease(replica)
-        && replica.route().getFormerCount() > 0
-        && piece.chunk().getClosed()
-        && !precedesLoan(replica, piece);
-  }
-
-  /** Stand-ins never had such records, so their release takes no copy of them away. */
-  private static boolean precedesLoan(Replica replica, Piece piece) {
-    Route route = replica.route();
-    return route.hasLoan()
-        && !piece.key().isScheduleLane()
-        && piece.endOffset() <= route.getLoan().getFromOffset()
-        && Collections.disjoint(Routes.formerNodes(route), route.getLoan().getOwnersList());
+  /** A check of a copy that was made for a handoff counts for its release too. */
+  private void onCopyChecked(Replica replica, Progress state, Piece piece, boolean good) {
+    if (!good) {
+      state.failures++;
+      return;
+    }
+    state.unchecked.remove(piece);
+    if (ReleaseChecks.isDue(replica) || EarlyCopies.isDue(host, replica)) {
+      state.verified.add(piece);
+    }
   }
 
   static List<PartitionId> keys(Replica replica) {
@@ -402,7 +405,7 @@ public final class HistoryRepair {
 
   /** When a seat goes back, the members need not read what its stand-in never had. */
   private void confirm(Replica replica, Progress state, Runnable done) {
-    if (pieces(replica).noneMatch(piece -> isCheckedForRelease(replica, piece))) {
+    if (pieces(replica).noneMatch(piece -> state.checks.cover(replica, piece))) {
       confirm(replica, state, 0, done);
       return;
     }
@@ -423,7 +426,7 @@ public final class HistoryRepair {
     long leg = replica.route().getLeg().getNumber();
     List<Piece> due =
         pieces(replica)
-            .filter(piece -> isCheckedForRelease(replica, piece))
+            .filter(piece -> state.checks.cover(replica, piece))
             .filter(piece -> !piece.key().equals(replica.id()) || piece.endOffset() > checkFrom)
             .toList();
     state.verified.retainAll(pieces(replica).collect(Collectors.toSet()));
@@ -439,7 +442,7 @@ public final class HistoryRepair {
       return;
     }
     List<Piece> unverified = due.stream().filter(piece -> !state.verified.contains(piece)).toList();
-    Runnable passed = unverified.isEmpty() ? held : () -> host.store().checkLayout(held);
+    Runnable passed = due.isEmpty() ? held : () -> host.store().checkLayout(held);
     flush(replica, state, () -> verify(replica, state, unverified.iterator(), passed, done));
   }
 
@@ -482,6 +485,11 @@ public final class HistoryRepair {
 
   private void onDamage(PartitionId key) {
     host.observer().on(Observer.Event.DAMAGE_FOUND, key.owner());
+    // A copy that is under way could fill the hole before it is seen.
+    Progress state = progress.get(key.owner());
+    if (state != null) {
+      state.verified.removeIf(piece -> !verifier.isHeld(piece));
+    }
     host.scheduler()
         .soon(
             () -> {

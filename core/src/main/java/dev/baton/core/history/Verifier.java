@@ -57,6 +57,7 @@ final class Verifier {
 
   /** As {@link #verify}, for a chunk that has been copied, when live writes leave room for it. */
   void verifyCopy(Replica replica, PartitionId key, Chunk chunk, Consumer<Boolean> passed) {
+    host.observer().on(Observer.Event.COPY_CHECKED, replica.id());
     copyChecks.add(
         chunk.getBytes(),
         read -> verify(replica, key, chunk, () -> read.accept(chunk.getBytes()), passed));

@@ -39,6 +39,7 @@ public interface Observer {
     RESEATED,
     DELIVERED,
     SCRUBBED,
+    COPY_CHECKED,
     DAMAGE_FOUND,
     REFUSED_FOR_DISK,
     SKIPPED_FOR_DISK,

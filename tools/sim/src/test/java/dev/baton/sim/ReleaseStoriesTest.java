@@ -4,13 +4,77 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.model.TopicSetting;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Member;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
+import dev.baton.sim.world.Witness;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Earlier members are let go only on a check of every chunk that still stands. */
 class ReleaseStoriesTest extends MaintenanceStories {
+  private static final int CHUNKS = 7;
+
+  /** The node of each check of our partition, in order, and each copy as a negative. */
+  private final List<Integer> steps = new ArrayList<>();
+
+  @Test
+  void whenAMemberIsReplacedOnlyItsSuccessorReadsTheHistoryBack() {
+    start(4, 0);
+    seat(1, 2, 3);
+    writeChunks(2);
+    Machine successor = realm.machine(4);
+    successor.drive().garbleNext(partition::equals);
+
+    seat(2, 3, successor.id());
+
+    assertThat(count(Event.DIGEST_MISMATCH)).isPositive();
+    assertThat(steps.stream().filter(it -> it > 0)).containsOnly(successor.id());
+  }
+
+  @Test
+  void theMembersThatStayReadItBackIfMoreLeaveThanCome() {
+    start(4, 0);
+    seat(1, 2, 3, 4);
+    writeChunks(2);
+
+    seat(1, 2, 3);
+
+    assertThat(steps).contains(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongCopyIsCheckedAsItGoesAndEachChunkOnce(boolean copyFirst) {
+    start(3, 3);
+    writeChunks(CHUNKS);
+    long bytes = readFrom(leader()).stream().mapToLong(it -> it.getPayload().size()).sum();
+    var request =
+        new MoveRequest(
+            OLD, NEW, List.of("orders"), List.of(), 0, bytes / 8, 0, copyFirst, false, List.of());
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    awaitOpenOn(NEW);
+    awaitRelease();
+
+    for (Machine member : members()) {
+      assertThat(steps.indexOf(member.id())).isBetween(0, steps.lastIndexOf(-member.id()));
+      // The last chunk is still open for a copy that comes first.
+      assertThat(Collections.frequency(steps, member.id())).isEqualTo(CHUNKS + (copyFirst ? 1 : 0));
+    }
+  }
+
   @Test
   void aMemberThatFindsAHoleTakesItsReportBack() {
     start(3, 3);
@@ -34,6 +98,34 @@ class ReleaseStoriesTest extends MaintenanceStories {
 
     assertThat(route().getUnreleased()).isTrue();
     allowCopies(follower(1));
+    awaitRelease();
+  }
+
+  /** A chunk is closed once it has lasted an eighth of the retention. */
+  private void writeChunks(int chunks) {
+    limitRetention(TopicSetting.RETENTION_MS, 24_000);
+    for (int i = 0; i < chunks; i++) {
+      scenario.write(partition, 3);
+      scenario.runFor(i < chunks - 1 ? 3_100 : 0);
+    }
+    limitRetention(TopicSetting.RETENTION_MS, 3_600_000);
+    realm.addWitness(
+        new Witness() {
+          @Override
+          public void on(Member at, Event event, PartitionId which) {
+            if (which.equals(partition) && event == Event.COPY_CHECKED) {
+              steps.add(at.getNode());
+            } else if (which.equals(partition) && event == Event.HISTORY_COPIED) {
+              steps.add(-at.getNode());
+            }
+          }
+        });
+  }
+
+  private void seat(Integer... nodes) {
+    reassign(IntStream.of(0), List.of(nodes));
+    scenario.runUntil(
+        "they are seated", () -> Set.copyOf(Routes.nodes(route().getLeg())).equals(Set.of(nodes)));
     awaitRelease();
   }
 

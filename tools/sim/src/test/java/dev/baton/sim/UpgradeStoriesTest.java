@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -222,9 +223,13 @@ class UpgradeStoriesTest extends MaintenanceStories {
     order((core, done) -> core.cancelUpgrade(done));
     assertThat(count(Event.DIGEST_MISMATCH)).isZero();
 
-    Machine leaving = members().stream().filter(it -> !it.equals(garbled)).findAny().orElseThrow();
-    order((core, done) -> core.beginDecommission(ids(leaving), List.of(), done));
-    scenario.runUntil("it is let go", () -> !Routes.names(route(), leaving.id()));
+    // With nobody in its place, the release rests on the copies that stay.
+    reassign(IntStream.of(0), List.of(1, 2, 3, 4));
+    scenario.runUntil("all are members", () -> members().size() == 4);
+    awaitRelease();
+    reassign(IntStream.of(0), List.of(garbled.id()));
+    scenario.runUntil("it is let go", () -> members().size() == 3);
+    awaitRelease();
 
     assertThat(count(Event.DIGEST_MISMATCH)).isPositive();
   }
