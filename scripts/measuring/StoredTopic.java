@@ -1,5 +1,12 @@
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.Arrays;
+import java.util.HashMap;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.config.ConfigResource;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -26,8 +33,10 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
  * checksum.
  *
  * <pre>
- * BOOTSTRAP MEGABYTES PARTITIONS fill json|random single|large
+ * BOOTSTRAP MEGABYTES PARTITIONS fill json|random single|small|large
  * BOOTSTRAP MEGABYTES PARTITIONS read [COMMAND...]
+ * BOOTSTRAP MEGABYTES PARTITIONS retain PERCENT
+ * BOOTSTRAP MEGABYTES PARTITIONS read-last PERCENT
  * </pre>
  *
  * With a command, it reads twice to warm up, runs that, and prints the rate of a third reading.
@@ -35,6 +44,12 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 class StoredTopic {
   private static final String TOPIC = "stored";
   private static final int VALUE_BYTES = 600;
+
+  /** At least what a broker counts for a record, even if it has a batch to itself. */
+  private static final int STORED_BYTES = 680;
+
+  private static final int RETENTION_SLACK_PERCENT = 12;
+  private static final Map<String, Integer> BATCH_BYTES = Map.of("single", 0, "small", 4_000, "large", 1_000_000);
   private static final int CLIENTS = 8;
   private static final List<String> STATES = List.of("packed", "in transit", "held", "delivered");
 
@@ -44,6 +59,7 @@ class StoredTopic {
   private String bootstrap = "";
   private int partitions;
   private long recordsInEach;
+  private long firstOffset;
 
   void main(String[] words) throws Exception {
     bootstrap = words[0];
@@ -53,7 +69,16 @@ class StoredTopic {
       try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
         admin.createTopics(List.of(new NewTopic(TOPIC, partitions, (short) 3))).all().get();
       }
-      inParallel(client -> () -> fill(client, words[4].equals("json"), words[5].equals("large")));
+      inParallel(client -> () -> fill(client, words[4].equals("json"), BATCH_BYTES.get(words[5])));
+      return;
+    }
+    if (words[3].equals("retain")) {
+      retain(Integer.parseInt(words[4]));
+      return;
+    }
+    if (words[3].equals("read-last")) {
+      firstOffset = firstOfTheLast(Integer.parseInt(words[4]));
+      inParallel(client -> () -> read(client));
       return;
     }
     inParallel(client -> () -> read(client));
@@ -67,6 +92,30 @@ class StoredTopic {
       long records = inParallel(client -> () -> read(client));
       IO.println(records * VALUE_BYTES * 1000 / (lastReadNanos.get() - startNanos));
     }
+  }
+
+  /** Lowers retention.bytes, and waits until every partition has lost about what that asks. */
+  private void retain(int percent) throws Exception {
+    long bytes = recordsInEach * STORED_BYTES * percent / 100;
+    var change = new AlterConfigOp(new ConfigEntry("retention.bytes", "" + bytes), OpType.SET);
+    var earliest = new HashMap<TopicPartition, OffsetSpec>();
+    IntStream.range(0, partitions).forEach(it -> earliest.put(new TopicPartition(TOPIC, it), OffsetSpec.earliest()));
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
+      var topic = new ConfigResource(ConfigResource.Type.TOPIC, TOPIC);
+      admin.incrementalAlterConfigs(Map.of(topic, List.of(change))).all().get();
+      long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+      while (admin.listOffsets(earliest).all().get().values().stream()
+          .anyMatch(it -> it.offset() < firstOfTheLast(percent + RETENTION_SLACK_PERCENT))) {
+        if (System.nanoTime() > deadlineNanos) {
+          throw new IllegalStateException("some partitions keep more than " + bytes + " bytes");
+        }
+        Thread.sleep(200);
+      }
+    }
+  }
+
+  private long firstOfTheLast(int percent) {
+    return recordsInEach * (100 - percent) / 100;
   }
 
   private long inParallel(IntFunction<Callable<Long>> client) throws Exception {
@@ -86,13 +135,13 @@ class StoredTopic {
         .toList();
   }
 
-  private long fill(int client, boolean json, boolean large) throws Exception {
+  private long fill(int client, boolean json, int batchBytes) throws Exception {
     Map<String, Object> config =
         Map.of(
             "bootstrap.servers", bootstrap,
-            "batch.size", large ? 1_000_000 : 0,
-            "linger.ms", large ? 100 : 0);
-    long stretch = large ? 1_000_000 / (VALUE_BYTES + 12) : 1;
+            "batch.size", batchBytes,
+            "linger.ms", batchBytes > 0 ? 100 : 0);
+    long stretch = Math.max(1, batchBytes / (VALUE_BYTES + 12));
     var random = new SplittableRandom(client);
     var failure = new AtomicReference<Exception>();
     var bytes = new ByteArraySerializer();
@@ -144,11 +193,12 @@ class StoredTopic {
     var bytes = new ByteBufferDeserializer();
     List<TopicPartition> own = partitionsOf(client);
     long[] expected = new long[partitions];
+    Arrays.fill(expected, firstOffset);
     long records = 0;
     try (var consumer = new KafkaConsumer<>(config, bytes, bytes)) {
       consumer.assign(own);
-      own.forEach(it -> consumer.seek(it, 0));
-      while (records < own.size() * recordsInEach) {
+      own.forEach(it -> consumer.seek(it, firstOffset));
+      while (records < own.size() * (recordsInEach - firstOffset)) {
         var polled = consumer.poll(Duration.ofMinutes(1));
         if (polled.isEmpty()) {
           throw new IllegalStateException("records are missing from " + own);

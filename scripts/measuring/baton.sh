@@ -14,7 +14,7 @@ servers_up() {
   baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster old --nodes "$OLD_NODES" --store "$OLD_STORE" "${up_options[@]}" ${SECURE:+--secure}
   bootstrap=$(sed -n 's/^kafka.listen=//p' "$work"/realm/old/*/node.properties | paste -sd,)
   [[ ${1:-} == spare ]] || return 0
-  baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster new --nodes "$NEW_NODES" --store packs "${up_options[@]}" --link old
+  baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster new --nodes "$NEW_NODES" --store "$NEW_STORE" "${up_options[@]}" --link old
 }
 
 servers_down() { "$baton" local down "$work/realm" &>/dev/null || true; }

@@ -7,14 +7,15 @@ stored_topic() {
     fail "the stored topic's $1 failed: $(grep -m 2 Exception "$work/stored.log")"
 }
 
-# Takes the servers' files out of the page cache, and nobody else's.
-# shellcheck disable=SC2016
-evict=(sh -c 'find "$0" -type f -size +16k ! -path "*/journal/*" -print0 |
-  xargs -0 -P 8 -I{} dd of={} oflag=nocache conv=notrunc,nocreat,fdatasync count=0 status=none 2>/dev/null || true')
+# Prints a program that takes a folder out of the page cache.
+evictor() {
+  [[ -x $work/evict ]] || gcc -O2 -o "$work/evict" scripts/measuring/evict.c
+  echo "$work/evict"
+}
 
 fill_stored_topic() {
-  [[ $RECORDS =~ ^(json|random)$ && $BATCHES =~ ^(single|large)$ ]] ||
-    fail "RECORDS must be json or random, and BATCHES single or large"
+  [[ $RECORDS =~ ^(json|random)$ && $BATCHES =~ ^(single|small|large)$ ]] ||
+    fail "RECORDS must be json or random, and BATCHES single, small or large"
   stored_topic fill "$RECORDS" "$BATCHES" >/dev/null
   echo "$system $job: $BACKLOG_MB MB of $RECORDS records in $BATCHES batches, over $STORED_PARTITIONS partitions"
 }
@@ -25,7 +26,7 @@ job_catch_up() {
   fill_stored_topic
   local cpu_s rate
   cpu_s=$(server_cpu_s)
-  rate=$(stored_topic read "${evict[@]}" "$work" | tail -n 1)
+  rate=$(stored_topic read "$(evictor)" "$work" | tail -n 1)
   echo "  Eight consumers read $rate MB/s from a cold cache." \
     "A GB cost the servers $(calc "($(server_cpu_s) - $cpu_s) / 3 / $BACKLOG_MB * 1e5 | round / 100") CPU s"
 }
@@ -68,9 +69,9 @@ copy_under_load() {
 
 # timed_copy FROM TO LABEL: moves everything, and reports on the middle 80% of the bytes.
 timed_copy() {
-  local source_s target_s sampler
-  "${evict[@]}" "$work"
-  source_s=$(cluster_cpu_s "$1") target_s=$(cluster_cpu_s "$2")
+  local source_s target_s sampler written_mb
+  "$(evictor)" "$work"
+  source_s=$(cluster_cpu_s "$1") target_s=$(cluster_cpu_s "$2") written_mb=$(cluster_written_mb "$2")
   sample_copied "$2/*" >"$work/copied" &
   sampler=$!
   start_move "$1" "$2"
@@ -78,9 +79,12 @@ timed_copy() {
   await_move >"$work/move-times"
   source_s=$(calc "$(cluster_cpu_s "$1") - $source_s") target_s=$(calc "$(cluster_cpu_s "$2") - $target_s")
   kill_tree "$sampler"
-  copied_summary | jq -r --arg title "$1 to $2, $3" --argjson source "$source_s" --argjson target "$target_s" \
+  [[ ${timed_load:-} ]] || await_merges "$2"
+  written_mb=$(calc "$(cluster_written_mb "$2") - $written_mb")
+  copied_summary | jq -r --argjson written "$written_mb" --arg title "$1 to $2, $3" --argjson source "$source_s" --argjson target "$target_s" \
     --argjson nodes "$(find "$work/realm/$2" -name node.properties | wc -l)" --arg times "$(<"$work/move-times")" '
     "  \($title): \(.rate / $nodes | round) MB/s a node, \(.mb / ($source + $target) | round) MB/s a core. " +
+    "The target wrote \($written / .mb * 100 | round / 100) bytes for a byte. " +
     "CPU s a GB: source \($source / .mb * 1e4 | round / 10), target \($target / .mb * 1e4 | round / 10). \($times)"'
 }
 
@@ -93,7 +97,7 @@ job_refill() {
   start_load refill "$@"
   kill_node 1002
   rm -rf "$work/realm/old/1002/data"
-  "${evict[@]}" "$work"
+  "$(evictor)" "$work"
   sample_copied old/1002 >"$work/copied" &
   local sampler=$!
   baton_local start "$work/realm" 1002
@@ -105,6 +109,20 @@ job_refill() {
   report refill summary
   copied_summary | jq -r '"  The emptied node copied \(.mb | round) MB at \(.rate | round) MB/s"'
   stored_topic read >/dev/null
+}
+
+# What Linux counts of a cluster's writes to disks.
+cluster_written_mb() {
+  cut -d' ' -f1 "$work/realm/$1"/*/process | xargs -I{} cat /proc/{}/io | awk '/^write_bytes/ {mb += $2 / 1e6} END {printf "%d\n", mb}'
+}
+
+# await_merges CLUSTER: until it writes next to nothing.
+await_merges() {
+  local before=-10
+  while (($(cluster_written_mb "$1") >= before + 10)); do
+    before=$(cluster_written_mb "$1")
+    sleep 2
+  done
 }
 
 cluster_cpu_s() {

@@ -4,7 +4,10 @@
  * The disk has no cache: a write waits, and a sync costs nothing more.
  *
  * If DISK_ACCOUNT names a file, the disk's account is kept in it. Its first eight bytes then count
- * what was written, and nodes that name the same file share one disk. */
+ * what was written, and nodes that name the same file share one disk.
+ *
+ * If CACHE_SECONDS is set, reads take from the same ration, unless the file has been written within
+ * that time and so would be in the page cache. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -44,6 +47,7 @@ struct ration {
 static struct account own_cpu, own_disk;
 static struct ration cpu = {.account = &own_cpu}, disk = {.account = &own_disk};
 static atomic_long charged_cpu_ns;
+static long cache_ns = -1;
 
 static long read_clock(clockid_t clock) {
   struct timespec now;
@@ -79,32 +83,45 @@ static void pay_for_cpu(int signal) {
   errno = saved;
 }
 
+static void pay_for_disk(long bytes) {
+  for (long left = bytes; left > 0; left -= SLICE_BYTES) {
+    pay(&disk, left < SLICE_BYTES ? left : SLICE_BYTES);
+  }
+}
+
+static void pay_for_read(int fd, long bytes) {
+  struct stat file;
+  if (cache_ns >= 0 && disk.per_second && fstat(fd, &file) == 0 && S_ISREG(file.st_mode) &&
+      read_clock(CLOCK_REALTIME) - file.st_mtim.tv_sec * SECOND_NS - file.st_mtim.tv_nsec > cache_ns) {
+    pay_for_disk(bytes);
+  }
+}
+
 static void pay_for_write(int fd, long bytes) {
   struct stat file;
   int counts = disk.per_second || disk.account != &own_disk;
   if (counts && fd > STDERR_FILENO && fstat(fd, &file) == 0 && S_ISREG(file.st_mode)) {
-    for (long left = (bytes + PAGE_BYTES - 1) / PAGE_BYTES * PAGE_BYTES; left > 0; left -= SLICE_BYTES) {
-      pay(&disk, left < SLICE_BYTES ? left : SLICE_BYTES);
-    }
+    pay_for_disk((bytes + PAGE_BYTES - 1) / PAGE_BYTES * PAGE_BYTES);
   }
 }
 
-#define RATIONED(name, parameters, arguments)   \
-  ssize_t name parameters {                     \
-    static ssize_t(*real) parameters;           \
-    if (!real) {                                \
-      real = dlsym(RTLD_NEXT, #name);           \
-    }                                           \
-    ssize_t written = real arguments;           \
-    if (written > 0) {                          \
-      pay_for_write(fd, written);               \
-    }                                           \
-    return written;                             \
+#define RATIONED(name, pay_for, parameters, arguments) \
+  ssize_t name parameters {                            \
+    static ssize_t(*real) parameters;                  \
+    if (!real) {                                       \
+      real = dlsym(RTLD_NEXT, #name);                  \
+    }                                                  \
+    ssize_t done = real arguments;                     \
+    if (done > 0) {                                    \
+      pay_for(fd, done);                               \
+    }                                                  \
+    return done;                                       \
   }
 
-RATIONED(write, (int fd, const void *bytes, size_t count), (fd, bytes, count))
-RATIONED(writev, (int fd, const struct iovec *parts, int count), (fd, parts, count))
-RATIONED(pwrite64, (int fd, const void *bytes, size_t count, off64_t at), (fd, bytes, count, at))
+RATIONED(write, pay_for_write, (int fd, const void *bytes, size_t count), (fd, bytes, count))
+RATIONED(writev, pay_for_write, (int fd, const struct iovec *parts, int count), (fd, parts, count))
+RATIONED(pwrite64, pay_for_write, (int fd, const void *bytes, size_t count, off64_t at), (fd, bytes, count, at))
+RATIONED(pread64, pay_for_read, (int fd, void *bytes, size_t count, off64_t at), (fd, bytes, count, at))
 
 static long read_ration(const char *name) {
   long amount = 0;
@@ -151,6 +168,10 @@ __attribute__((constructor)) static void start_in_node(void) {
     const char *account = getenv("DISK_ACCOUNT");
     if (account) {
       disk.account = open_account(account);
+    }
+    const char *cache_seconds = getenv("CACHE_SECONDS");
+    if (cache_seconds) {
+      cache_ns = atol(cache_seconds) * SECOND_NS;
     }
     unlink("ration-cpu"); /* A restart ends it, or the JVM would take minutes to start. */
     sigaction(SIGPROF, &(struct sigaction){.sa_handler = pay_for_cpu, .sa_flags = SA_RESTART}, NULL);
