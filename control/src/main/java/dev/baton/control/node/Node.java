@@ -614,6 +614,7 @@ public final class Node {
         case HISTORY_HELD -> releases.onHeld(from, partition, message.getLeg());
         case HISTORY_REPORT -> historyReports.onReport(from, message.getHistoryReport());
         case LAG_NOTICE -> copyLags.onNotice(message.getLagNotice());
+        case CHUNK_COPIED -> historyRepair.onChunkCopied(partition, message.getChunkCopied());
         case HISTORY_COPIED ->
             earlyCopies.onCopied(host, from, partition, message.getHistoryCopied());
         case OFFER_REPORT -> compactions.onReport(from, partition, message.getOfferReport());

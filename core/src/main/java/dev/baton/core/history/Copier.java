@@ -129,11 +129,10 @@ final class Copier {
    */
   void copy(
       Replica replica,
-      int skip,
+      int skip, RecentHoles recent,
       boolean onlyRecent,
       ObjLongConsumer<PartitionId> onAdded,
       Runnable done) {
-    var recent = new RecentHoles(replica, host.store());
     enqueue(
         new Job(
             replica,

@@ -1,5 +1,8 @@
 package dev.baton.core.history;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
+import dev.baton.core.proto.ChunkCopied;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
@@ -38,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * records are set aside     take back those that a digest proves
  * a hole in a stand-in      wait for the member that it replaces, as StandIns allows
  * a hole since a move       copy that first, whatever the leader lacks
+ * the leader copies a chunk copy that, while its page cache has it
  * a hole in the store       copy: a leader from anyone, a follower once its leader has all it can get
  * a few chunks are filled   flush, and check them while the copy goes on
  * the holes are filled      flush, and check the digests of what was copied
@@ -49,6 +53,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HistoryRepair {
   private static final long REPORT_AGAIN_MS = 500;
+  private static final int MAX_CHUNKS_AT_LEADER = 16;
 
   /** One chunk of one history. */
   record Piece(PartitionId key, Chunk chunk) {
@@ -79,6 +84,9 @@ public final class HistoryRepair {
 
     /** The chunks that copies have gone into, and that nothing else is going to check. */
     final SequencedSet<Piece> unchecked = new LinkedHashSet<>(0);
+
+    /** The chunks that the leader has just copied. */
+    final Deque<ChunkCopied> atLeader = new ArrayDeque<>(0);
 
     /** Whether it has waited as a stand-in. */
     boolean hasStoodIn;
@@ -160,6 +168,16 @@ public final class HistoryRepair {
     reports.onDropped(partition);
   }
 
+  /** A follower that is too far behind its leader copies the rest once that has everything. */
+  public void onChunkCopied(PartitionId partition, ChunkCopied chunk) {
+    Replica replica = replicas.get(partition);
+    Progress state = progress.get(partition);
+    if (replica != null && state != null && partition.isData() && state.atLeader.size() < MAX_CHUNKS_AT_LEADER) {
+      state.atLeader.add(chunk);
+      reconsider(replica);
+    }
+  }
+
   /** Takes the next step, if any. Calling it too often does no harm. */
   public void reconsider(Replica replica) {
     reclaimIfDue(replica);
@@ -212,7 +230,7 @@ public final class HistoryRepair {
               state.copiedInLeg = leg;
               resume.run();
             });
-      } else if (new RecentHoles(replica, host.store()).next() != null) {
+      } else if (recentHoles(replica, state).next() != null) {
         copy(replica, state, /* onlyRecent= */ true, occupy(replica, state));
       }
     } else if (state.unflushed && !(state.unchecked.isEmpty() && ReleaseChecks.isDue(replica))) {
@@ -352,8 +370,29 @@ public final class HistoryRepair {
     noteHoles(replica, state);
     var checks =
         new TrailingChecks(
-            host, verifier, replica, (piece, good) -> onCopyChecked(replica, state, piece, good));
-    copier.copy(replica, state.failures, onlyRecent, checks::onAdded, () -> checks.end(done));
+            host, verifier, replica, (piece, good) -> {
+  onCopyChecked(replica, state, piece, good);
+  if (good) {
+    tellFollowers(replica, piece);
+  }
+});
+    copier.copy(replica, state.failures, recentHoles(replica, state), onlyRecent, checks::onAdded, () -> checks.end(done));
+  }
+
+  private RecentHoles recentHoles(Replica replica, Progress state) {
+    return new RecentHoles(replica, host.store(), state.atLeader);
+  }
+
+  private void tellFollowers(Replica replica, Piece piece) {
+    if (replica.leadership() != null && piece.key().equals(replica.id())) {
+      var copied =
+          ChunkCopied.newBuilder()
+              .setFirstOffset(piece.chunk().getFirstOffset())
+              .setEndOffset(piece.chunk().getEndOffset());
+      replica.leg().getMembersList().stream()
+          .filter(member -> member.getNode() != host.node())
+          .forEach(member -> replica.send(member, PeerMessage.newBuilder().setChunkCopied(copied)));
+    }
   }
 
   private void noteHoles(Replica replica, Progress state) {

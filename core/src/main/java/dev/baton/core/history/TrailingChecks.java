@@ -71,14 +71,20 @@ final class TrailingChecks {
     if (checking) {
       return;
     }
-    if (onEnd != null) {
-      onEnd.run();
-    } else if (filled.size() >= CHUNKS_IN_A_ROUND) {
+    boolean isDue = onEnd == null ? filled.size() >= CHUNKS_IN_A_ROUND : !filled.isEmpty() && leavesHoles();
+    if (isDue) {
       List<Piece> round = filled;
       filled = new ArrayList<>();
       checking = true;
       host.store().flush(HistoryRepair.keys(replica), () -> check(round.iterator()));
+    } else if (onEnd != null) {
+      onEnd.run();
     }
+  }
+
+  /** If so, the check that follows the whole copy may be far off. */
+  private boolean leavesHoles() {
+    return !unfilled.values().stream().allMatch(Map::isEmpty);
   }
 
   private void check(Iterator<Piece> round) {

@@ -72,6 +72,9 @@ class ReleaseStoriesTest extends MaintenanceStories {
       assertThat(steps.indexOf(member.id())).isBetween(0, steps.lastIndexOf(-member.id()));
       // The last chunk is still open for a copy that comes first.
       assertThat(Collections.frequency(steps, member.id())).isEqualTo(CHUNKS + (copyFirst ? 1 : 0));
+      assertThat(steps.indexOf(-member.id()))
+          .as("the first copy of a node, against the last of its leader")
+          .isLessThan(copyFirst ? steps.size() : steps.lastIndexOf(-leader().id()));
     }
   }
 
