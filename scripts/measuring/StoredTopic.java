@@ -45,10 +45,10 @@ class StoredTopic {
   private static final String TOPIC = "stored";
   private static final int VALUE_BYTES = 600;
 
-  /** At least what a broker counts for a record, even if it has a batch to itself. */
-  private static final int STORED_BYTES = 680;
+  /** A little more than a broker counts for a record in a small batch. */
+  private static final int STORED_BYTES = 630;
 
-  private static final int RETENTION_SLACK_PERCENT = 12;
+  private static final int RETENTION_SLACK_PERCENT = 5;
   private static final Map<String, Integer> BATCH_BYTES = Map.of("single", 0, "small", 4_000, "large", 1_000_000);
   private static final int CLIENTS = 8;
   private static final List<String> STATES = List.of("packed", "in transit", "held", "delivered");

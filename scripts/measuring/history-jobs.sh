@@ -81,10 +81,10 @@ timed_copy() {
   kill_tree "$sampler"
   [[ ${timed_load:-} ]] || await_merges "$2"
   written_mb=$(calc "$(cluster_written_mb "$2") - $written_mb")
-  copied_summary | jq -r --argjson written "$written_mb" --arg title "$1 to $2, $3" --argjson source "$source_s" --argjson target "$target_s" \
+  copied_summary | jq -r --argjson written "$written_mb" --arg load "${timed_load:-}" --arg title "$1 to $2, $3" --argjson source "$source_s" --argjson target "$target_s" \
     --argjson nodes "$(find "$work/realm/$2" -name node.properties | wc -l)" --arg times "$(<"$work/move-times")" '
     "  \($title): \(.rate / $nodes | round) MB/s a node, \(.mb / ($source + $target) | round) MB/s a core. " +
-    "The target wrote \($written / .mb * 100 | round / 100) bytes for a byte. " +
+    (if $load == "" then "The target wrote \($written / .mb * 100 | round / 100) bytes for a byte. " else "" end) +
     "CPU s a GB: source \($source / .mb * 1e4 | round / 10), target \($target / .mb * 1e4 | round / 10). \($times)"'
 }
 

@@ -13,14 +13,14 @@ job_terabytes() {
   report_node old/1002 "Filled"
   start_load load --topics 1 --partitions 12 --producers 1 --groups 1 --lagging-groups 0 --rate 200 "$@"
   begin load
-  age_node old/1002 85
+  age_node old/1002 80
   began=$EPOCHREALTIME
   move_there
   report_node new/2002 "Moved"
-  age_node new/2002 70
+  age_node new/2002 60
   finish load
   report load summary
-  stored_topic read-last 70
+  stored_topic read-last 60
 }
 
 # Makes a copy of the build whose chunks, segments and packs are that much smaller. A write of the
@@ -30,7 +30,9 @@ shrink_build() {
   cp -r "$(dirname "$(readlink -f "$baton")")/.." "$build"
   rm -rf "$build/cache"
   baton=$build/bin/baton
-  shrink_class core model/RetentionLimits "s|MAX_CHUNK_BYTES = 16 << 20|MAX_CHUNK_BYTES = (16 << 20) / $shrink_factor|"
+  # A chunk ends a batch or two beyond its limit, which makes about 16 KB.
+  shrink_class core model/RetentionLimits 's|MAX_CHUNK_BYTES = 16 << 20|MAX_CHUNK_BYTES = 11 << 10|' \
+    's|MIN_CHUNK_BYTES = 16 << 10|MIN_CHUNK_BYTES = 1|'
   shrink_class storage host/StorageSettings \
     "s|long unwrittenBytes = Math.*;|long unwrittenBytes = (8L << 30) / $shrink_factor;|" \
     "s|^        64 << 10,|4 << 10,|" \
@@ -70,9 +72,18 @@ age_node() {
   report_node "$1" "Repaired"
 
   began=$EPOCHREALTIME
+  local before_mb
+  before_mb=$(used_mb "$1")
   stored_topic retain "$2"
+  until (($(used_mb "$1") < before_mb * 92 / 100)); do
+    [[ $(calc "$(seconds_since "$began") < 180") == true ]] || fail "$1 has not freed the space of expired records"
+    sleep 2
+  done
   report_node "$1" "Expired"
 }
+
+# Files come and go meanwhile.
+used_mb() { { du -sm --exclude='journal-*' "$work/realm/$1/data" 2>/dev/null || true; } | cut -f1; }
 
 # report_node NODE STEP: the time since `began`, the longest turn of any node since the last report,
 # and what this one holds.
@@ -81,8 +92,8 @@ report_node() {
   seconds=$(seconds_since "$began")
   turn_ms=$(longest_turns | awk '$2 == "protocol" && $3 > most {most = $3} END {printf "%d", most * 1000}')
   echo "  $2 in $seconds s, with a longest turn of $turn_ms ms. $1 has" \
-    "$(find "$data" -type f | wc -l) files of $(du -sm "$data" | cut -f1) MB, a checkpoint of" \
-    "$(find "$data" -name checkpoint -printf '%s\n' | jq '. / 1e5 | round / 10') MB," \
+    "$(find "$data" -ignore_readdir_race -type f | wc -l) files of $(used_mb "$1") MB, a checkpoint of" \
+    "$(find "$data" -ignore_readdir_race -name checkpoint -printf '%s\n' | jq '. / 1e5 | round / 10') MB," \
     "$("$jdk/bin/jcmd" "$(pid_of "$1")" GC.class_histogram | tee "$work/heap-${1#*/}-$2" |
       awk '$4 ~ /\.Chunk$/ {chunks = $2} $4 ~ /\.run\.Run$/ {runs = $2}
         /^Total/ {printf "%d chunks, %d runs and a live heap of %d MB", chunks, runs, $3 / 1e6}')"
