@@ -129,7 +129,8 @@ final class Copier {
    */
   void copy(
       Replica replica,
-      int skip, RecentHoles recent,
+      int skip,
+      RecentHoles recent,
       boolean onlyRecent,
       ObjLongConsumer<PartitionId> onAdded,
       Runnable done) {

@@ -1,8 +1,5 @@
 package dev.baton.core.history;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
-import dev.baton.core.proto.ChunkCopied;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
@@ -13,6 +10,7 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.ChunkCopied;
 import dev.baton.core.proto.HistoryHeld;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
@@ -21,6 +19,8 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.Slots;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -172,7 +172,10 @@ public final class HistoryRepair {
   public void onChunkCopied(PartitionId partition, ChunkCopied chunk) {
     Replica replica = replicas.get(partition);
     Progress state = progress.get(partition);
-    if (replica != null && state != null && partition.isData() && state.atLeader.size() < MAX_CHUNKS_AT_LEADER) {
+    if (replica != null
+        && state != null
+        && partition.isData()
+        && state.atLeader.size() < MAX_CHUNKS_AT_LEADER) {
       state.atLeader.add(chunk);
       reconsider(replica);
     }
@@ -370,13 +373,22 @@ public final class HistoryRepair {
     noteHoles(replica, state);
     var checks =
         new TrailingChecks(
-            host, verifier, replica, (piece, good) -> {
-  onCopyChecked(replica, state, piece, good);
-  if (good) {
-    tellFollowers(replica, piece);
-  }
-});
-    copier.copy(replica, state.failures, recentHoles(replica, state), onlyRecent, checks::onAdded, () -> checks.end(done));
+            host,
+            verifier,
+            replica,
+            (piece, good) -> {
+              onCopyChecked(replica, state, piece, good);
+              if (good) {
+                tellFollowers(replica, piece);
+              }
+            });
+    copier.copy(
+        replica,
+        state.failures,
+        recentHoles(replica, state),
+        onlyRecent,
+        checks::onAdded,
+        () -> checks.end(done));
   }
 
   private RecentHoles recentHoles(Replica replica, Progress state) {

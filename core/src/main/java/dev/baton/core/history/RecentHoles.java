@@ -1,12 +1,12 @@
 package dev.baton.core.history;
 
-import java.util.Deque;
-import dev.baton.core.proto.ChunkCopied;
-import dev.baton.core.state.History;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.port.RecordStore;
+import dev.baton.core.proto.ChunkCopied;
 import dev.baton.core.proto.Route;
 import dev.baton.core.state.DataContent;
+import dev.baton.core.state.History;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**

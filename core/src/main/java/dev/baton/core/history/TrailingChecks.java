@@ -71,7 +71,8 @@ final class TrailingChecks {
     if (checking) {
       return;
     }
-    boolean isDue = onEnd == null ? filled.size() >= CHUNKS_IN_A_ROUND : !filled.isEmpty() && leavesHoles();
+    boolean isDue =
+        onEnd == null ? filled.size() >= CHUNKS_IN_A_ROUND : !filled.isEmpty() && leavesHoles();
     if (isDue) {
       List<Piece> round = filled;
       filled = new ArrayList<>();
