@@ -26,6 +26,7 @@ final class ClientParts implements Parts {
   private final KafkaRelay relay;
   private final Outlook outlook;
   private final TopicDeletions deletions;
+  private final ClientSource source;
   private final Fences fences;
   private final ClientEnvoy envoy;
 
@@ -36,7 +37,8 @@ final class ClientParts implements Parts {
     relay = new KafkaRelay(kafka);
     outlook = new Outlook(broker, adopter, kafka, survey, _ -> Optional.empty(), listeners, loop);
     adopter.attach(outlook);
-    adopter.attach(new ClientSource(broker, kafka, loop));
+    source = new ClientSource(broker, kafka, loop);
+    adopter.attach(source);
     deletions = new TopicDeletions(broker, adopter, kafka, loop);
     fences = new Fences(broker, adopter, kafka, loop);
     envoy = new ClientEnvoy(broker, adopter, kafka, outlook, fences.writers(), fences.groups());
@@ -57,6 +59,7 @@ final class ClientParts implements Parts {
   public void addNotes(KafkaNotes.Builder notes) {
     outlook.unfitLogins().ifPresent(notes::setLogins);
     fences.groupTrouble().ifPresent(notes::setGroups);
+    source.tooFast().ifPresent(notes::setTooFast);
     envoy.addNotes(notes);
   }
 

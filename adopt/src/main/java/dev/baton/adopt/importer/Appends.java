@@ -9,7 +9,6 @@ import dev.baton.core.api.SourceKafka.Rejected;
 import dev.baton.core.api.SourceKafka.Stored;
 import dev.baton.core.port.Scheduler;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +25,6 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ProduceRequest;
 
@@ -57,31 +55,45 @@ final class Appends {
   private final Scheduler scheduler;
   private final KafkaLeaders leaders;
   private final KafkaLink link;
-  private final List<SharedRequests<Append, Appended>> connections = new ArrayList<>();
+  private final BatchRates rates;
+  private final SharedRequests<Append, Appended> requests;
 
-  Appends(Scheduler scheduler, KafkaLeaders leaders, KafkaLink link) {
+  Appends(Scheduler scheduler, KafkaLeaders leaders, KafkaLink link, BatchRates rates) {
     this.scheduler = scheduler;
     this.leaders = leaders;
     this.link = link;
-    for (int connection : IntStream.range(0, CONNECTIONS).toArray()) {
-      connections.add(
-          new SharedRequests<>(
-              scheduler,
-              it -> it.partition().name(),
-              it -> (double) it.batch().sizeInBytes() / REQUEST_BYTES,
-              (broker, appends, done) -> sendInTime(broker, connection, appends, done)));
-    }
+    this.rates = rates;
+    requests =
+        new SharedRequests<>(
+            scheduler,
+            it -> it.partition().name(),
+            it -> (double) it.batch().sizeInBytes() / REQUEST_BYTES,
+            IntStream.range(0, CONNECTIONS).mapToObj(this::senderOn).toList());
+  }
+
+  private SharedRequests.Sender<Append, Appended> senderOn(int connection) {
+    return (broker, appends, done) -> sendInTime(broker, connection, appends, done);
   }
 
   /** The checksum covers neither the base offset, which Kafka wants zero, nor the leader epoch. */
   void send(KafkaPartition partition, ByteString batch, Consumer<Appended> done) {
     MemoryRecords records =
         MemoryRecords.readableRecords(ByteBuffer.wrap(batch.toByteArray()).putLong(0, 0));
-    MutableRecordBatch only = records.batches().iterator().next();
-    only.setPartitionLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH);
-    connections
-        .get(Math.floorMod(only.producerId() + partition.index(), CONNECTIONS))
-        .ask(partition.leader(), new Append(partition, records, scheduler.nowMs()), done);
+    records
+        .batches()
+        .iterator()
+        .next()
+        .setPartitionLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH);
+    var append = new Append(partition, records, scheduler.nowMs());
+    requests.ask(
+        partition.leader(),
+        append,
+        appended -> {
+          if (appended instanceof Stored) {
+            rates.onAppended(scheduler.nowMs() - append.askedAtMs());
+          }
+          done.accept(appended);
+        });
   }
 
   private void sendInTime(

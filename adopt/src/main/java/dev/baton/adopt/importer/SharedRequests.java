@@ -2,6 +2,7 @@ package dev.baton.adopt.importer;
 
 import dev.baton.core.port.Scheduler;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,8 +13,8 @@ import java.util.function.ToDoubleFunction;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Keeps one request of a kind under way to each broker, with all the questions that came meanwhile.
- * A broker serves a connection's requests one by one, and writes are closed while a cut waits.
+ * Keeps one request of a kind under way on each connection to a broker, with all the questions that
+ * came meanwhile. A broker serves a connection's requests one by one, and writes wait for these.
  */
 final class SharedRequests<Q, A> {
   /** Gives one answer for each question, in their order. */
@@ -23,61 +24,72 @@ final class SharedRequests<Q, A> {
 
   private record Waiter<Q, A>(Q question, Consumer<A> done) {}
 
+  private final class Line {
+    final BitSet busy = new BitSet();
+    List<Waiter<Q, A>> waiting = new ArrayList<>();
+  }
+
   private final Scheduler scheduler;
   private final Function<Q, TopicPartition> subject;
   private final ToDoubleFunction<Q> share;
-  private final Sender<Q, A> sender;
-
-  /** A broker is here for as long as a request to it is due or under way. */
-  private final Map<Integer, List<Waiter<Q, A>>> waiting = new HashMap<>();
+  private final List<Sender<Q, A>> connections;
+  private final Map<Integer, Line> lines = new HashMap<>();
 
   SharedRequests(Scheduler scheduler, Function<Q, TopicPartition> subject, Sender<Q, A> sender) {
-    this(scheduler, subject, _ -> 0, sender);
+    this(scheduler, subject, _ -> 0, List.of(sender));
   }
 
-  /** A request takes no more once its questions' shares add up to one. */
+  /** A request takes no more questions once their shares add up to one. */
   SharedRequests(
       Scheduler scheduler,
       Function<Q, TopicPartition> subject,
       ToDoubleFunction<Q> share,
-      Sender<Q, A> sender) {
-    this.share = share;
-    this.subject = subject;
+      List<Sender<Q, A>> connections) {
     this.scheduler = scheduler;
-    this.sender = sender;
+    this.subject = subject;
+    this.share = share;
+    this.connections = connections;
   }
 
   void ask(int broker, Q question, Consumer<A> done) {
-    if (!waiting.containsKey(broker)) {
-      scheduler.soon(() -> sendNext(broker));
+    Line line = lines.computeIfAbsent(broker, _ -> new Line());
+    if (line.waiting.isEmpty()) {
+      scheduler.soon(() -> sendAll(broker, line));
     }
-    waiting.computeIfAbsent(broker, _ -> new ArrayList<>()).add(new Waiter<>(question, done));
+    line.waiting.add(new Waiter<>(question, done));
+  }
+
+  private void sendAll(int broker, Line line) {
+    while (!line.waiting.isEmpty() && line.busy.cardinality() < connections.size()) {
+      send(broker, line, line.busy.nextClearBit(0));
+    }
   }
 
   /** A request names a partition once, or one question could get the answer to another. */
-  private void sendNext(int broker) {
-    List<Waiter<Q, A>> all = waiting.remove(broker);
-    if (all == null || all.isEmpty()) {
-      return;
-    }
+  private void send(int broker, Line line, int connection) {
     var named = new HashSet<TopicPartition>();
     var sent = new ArrayList<Waiter<Q, A>>();
     var left = new ArrayList<Waiter<Q, A>>();
     double filled = 0;
-    for (Waiter<Q, A> it : all) {
+    for (Waiter<Q, A> it : line.waiting) {
       boolean fits = filled < 1 && named.add(subject.apply(it.question()));
       (fits ? sent : left).add(it);
       filled += fits ? share.applyAsDouble(it.question()) : 0;
     }
-    waiting.put(broker, left);
-    sender.send(
-        broker,
-        sent.stream().map(Waiter::question).toList(),
-        answers -> {
-          for (int i = 0; i < sent.size(); i++) {
-            sent.get(i).done().accept(answers.get(i));
-          }
-          sendNext(broker);
-        });
+    line.waiting = left;
+    line.busy.set(connection);
+    connections
+        .get(connection)
+        .send(
+            broker,
+            sent.stream().map(Waiter::question).toList(),
+            answers -> {
+              for (int i = 0; i < sent.size(); i++) {
+                sent.get(i).done().accept(answers.get(i));
+              }
+              line.busy.clear(connection);
+              // Those that were just answered may ask again, and should not miss the next request.
+              scheduler.soon(() -> sendAll(broker, line));
+            });
   }
 }

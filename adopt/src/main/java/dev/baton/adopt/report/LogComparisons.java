@@ -180,7 +180,15 @@ public final class LogComparisons {
           return new Compared(
               Verdict.UNANSWERED, "it has no leader on Baton, or no live replica on Kafka");
         }
-        long end = stableOffset(bounds);
+        long stable = stableOffset(bounds);
+        // What has yet to be written back cannot differ, but all that was copied must be there.
+        long end =
+            isAsClient()
+                ? Math.min(
+                    stable,
+                    Math.max(
+                        copiedTo, boundInKafka(replica.get(), ListOffsetsRequest.LATEST_TIMESTAMP)))
+                : stable;
         if (mode == Mode.DOUBTED && end < bounds.getOffset()) {
           return new Compared(
               Verdict.DAMAGED, "the transaction at offset " + end + " has no marker");
@@ -234,7 +242,7 @@ public final class LogComparisons {
       var batches = new ArrayList<RecordBatch>();
       long start = got.logStartOffset();
       if (got.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
-        start = startInKafka(replica);
+        start = boundInKafka(replica, ListOffsetsRequest.EARLIEST_TIMESTAMP);
       } else {
         Errors.forCode(got.errorCode()).maybeThrow();
         FetchResponse.recordsOrFail(got).batches().forEach(batches::add);
@@ -247,11 +255,11 @@ public final class LogComparisons {
           batches, start, Math.max(end, got.highWatermark()), Long.MAX_VALUE, List.of());
     }
 
-    private long startInKafka(Node replica) {
+    private long boundInKafka(Node replica, long timestamp) {
       var wanted =
           new ListOffsetsRequestData.ListOffsetsPartition()
               .setPartitionIndex(theirs.index())
-              .setTimestamp(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+              .setTimestamp(timestamp);
       var topic =
           new ListOffsetsRequestData.ListOffsetsTopic()
               .setName(theirs.topic())
@@ -264,7 +272,9 @@ public final class LogComparisons {
                       : ListOffsetsRequest.DEBUGGING_REPLICA_ID)
               .setTargetTimes(List.of(topic));
       var answer = (ListOffsetsResponseData) link.send(replica, request).join().data();
-      return answer.topics().getFirst().partitions().getFirst().offset();
+      var found = answer.topics().getFirst().partitions().getFirst();
+      Errors.forCode(found.errorCode()).maybeThrow();
+      return found.offset();
     }
 
     private LogCursor.Page readBaton(long offset, long comparedTo) {
