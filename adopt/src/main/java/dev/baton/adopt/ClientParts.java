@@ -11,8 +11,10 @@ import dev.baton.adopt.survey.KafkaSurvey;
 import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Sender;
 import dev.baton.core.proto.KafkaNotes;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -29,10 +31,14 @@ final class ClientParts implements Parts {
   private final ClientSource source;
   private final Fences fences;
   private final ClientEnvoy envoy;
+  private final Adopter adopter;
+  private CompletableFuture<List<String>> listing = CompletableFuture.completedFuture(List.of());
+  private List<String> listed = List.of();
 
   ClientParts(
       Broker broker, Adopter adopter, KafkaCluster kafka, OwnListeners listeners, Executor loop) {
     this.kafka = kafka;
+    this.adopter = adopter;
     survey = new KafkaSurvey(kafka);
     relay = new KafkaRelay(kafka);
     outlook = new Outlook(broker, adopter, kafka, survey, _ -> Optional.empty(), listeners, loop);
@@ -59,8 +65,20 @@ final class ClientParts implements Parts {
   public void addNotes(KafkaNotes.Builder notes) {
     outlook.unfitLogins().ifPresent(notes::setLogins);
     fences.groupTrouble().ifPresent(notes::setGroups);
+    if (adopter.isEnvoy()) {
+      notes.addAllGroupsWithMembers(groupsWithMembers());
+    }
     source.tooFast().ifPresent(notes::setTooFast);
     envoy.addNotes(notes);
+  }
+
+  /** As of the last answer. Asking keeps it fresh. */
+  private List<String> groupsWithMembers() {
+    if (listing.isDone()) {
+      listed = listing.join();
+      listing = survey.groupsWithMembers();
+    }
+    return listed.stream().limit(MoveStatus.OnKafka.MAX_NAMES).toList();
   }
 
   @Override

@@ -422,6 +422,7 @@ class OperatingTest {
             new MoveStatus.Progress(0, 0, 0, 0, 0, null, null),
             List.of(),
             null,
+            null,
             null));
   }
 

@@ -95,7 +95,8 @@ class AdminClientTest {
                 new MoveStatus.Progress(0, 0, 0, 0, 0, null, null),
                 List.of(new MoveStatus.Stuck("sealed", "why", "help", 9, 1, List.of("a-0"))),
                 new MoveCounts(1, 2, 3),
-                new MoveStatus.WayBack(1, 2, 3, 4, "a lag", new HoldLag(3, 0, 2_000, 7))));
+                new MoveStatus.WayBack(1, 2, 3, 4, "a lag", new HoldLag(3, 0, 2_000, 7)),
+                new MoveStatus.OnKafka(List.of("orders"), List.of("billing"))));
     assertThat(client.moveStatus()).isEqualTo(first.move);
   }
 

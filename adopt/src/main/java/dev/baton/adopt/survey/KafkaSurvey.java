@@ -226,7 +226,10 @@ public final class KafkaSurvey implements AutoCloseable {
                     Check.of(
                         "members",
                         Result.WARNING,
-                        withMembers(groups.join()),
+                        withMembers(groups.join())
+                            .map(
+                                "group '%s' still has members on Kafka; point them at Baton, or stop them"
+                                    ::formatted),
                         "no group has members on Kafka"));
                 checks.add(formats(formats.join()));
               }
@@ -262,11 +265,13 @@ public final class KafkaSurvey implements AutoCloseable {
             it ->
                 !Set.of("Empty", "Dead").contains(it.groupState())
                     && !it.protocolType().equals(Fences.GROUP_PROTOCOL))
-        .map(
-            it ->
-                "group '%s' still has members on Kafka; point them at Baton, or stop them"
-                    .formatted(it.groupId()))
+        .map(ListedGroup::groupId)
         .sorted();
+  }
+
+  /** On the brokers that answer. */
+  public CompletableFuture<List<String>> groupsWithMembers() {
+    return groups(latest.get().liveBrokers()).thenApply(it -> withMembers(it).toList());
   }
 
   /** Of each partition's largest replica on the brokers that answer. */

@@ -126,6 +126,10 @@ public final class MoveText {
     if (move.wayBack() != null) {
       addWayBack(text, move, move.wayBack());
     }
+    if (move.onKafka() != null) {
+      addNames(text, "Written directly on Kafka", move.onKafka().topics());
+      addNames(text, "Groups with members on Kafka", move.onKafka().groups());
+    }
     if (!move.gate().isEmpty()) {
       text.add("Paused until this passes: " + move.gate());
     }
@@ -161,6 +165,16 @@ public final class MoveText {
     }
     long seconds = move.progress().secondsLeft();
     return seconds > 0 ? line + ", about " + time(seconds) + " left" : line;
+  }
+
+  private static void addNames(StringJoiner text, String heading, List<String> names) {
+    if (!names.isEmpty()) {
+      text.add(
+          heading
+              + ": "
+              + String.join(", ", names).replaceAll("\\p{Cc}", "?")
+              + (names.size() == MoveStatus.OnKafka.MAX_NAMES ? ", and perhaps more" : ""));
+    }
   }
 
   private static void addWayBack(StringJoiner text, MoveStatus move, MoveStatus.WayBack back) {

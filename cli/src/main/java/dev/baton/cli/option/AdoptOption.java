@@ -16,7 +16,7 @@ public final class AdoptOption {
       names = "--adopt",
       paramLabel = "FILE",
       description =
-          "Prepare to take over a Kafka cluster. FILE has an admin client's properties, with bootstrap.servers and bootstrap.controllers. If it has a login, TLS or super.users, every node needs it at the same path.")
+          "Prepare to take over a Kafka cluster. FILE has an admin client's properties, with bootstrap.servers, and bootstrap.controllers or adopt.as=client. If it has a login, TLS or super.users, every node needs it at the same path.")
   @Nullable Path file;
 
   /** What may be sent to a node, which is never a password. Nothing without the option. */

@@ -26,6 +26,8 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -117,8 +119,7 @@ class FrontedTopicsIT {
     fronted.adopt();
     writeOnBaton(FIRST, "both");
     kafka.signal(1, "STOP");
-    Program.await(
-        "it has left the ISR", () -> kafka.partition(0, FIRST).isrNodes().equals(List.of(0)));
+    Program.await("it has left the ISR", () -> seenBy(0).isrNodes().equals(List.of(0)));
     writeOnBaton(FIRST, "lost");
     try (Admin baton = Admin.create(fronted.client("shop", fronted.baton()))) {
       baton.alterConsumerGroupOffsets("g", Map.of(FIRST, new OffsetAndMetadata(1))).all().get();
@@ -133,7 +134,7 @@ class FrontedTopicsIT {
                     .admin()
                     .electLeaders(ElectionType.UNCLEAN, Set.of(FIRST), options)
                     .partitions());
-            return kafka.partition(1, FIRST).leaderId() == 1;
+            return seenBy(1).leaderId() == 1;
           });
       kafka.startStopped();
       writeOnKafka(FIRST, "other 1", "other 2");
@@ -198,7 +199,7 @@ class FrontedTopicsIT {
     assertThat(values(fronted.baton(), ledger)).containsExactly("committed");
     both.move(
         "start", "--from", "kafka", "--to", "new", "--exclude", "ledger", "--accept", "clients");
-    assertThat(realm.refusal("move", "release")).contains("only whole");
+    assertThat(realm.refusal("move", "release")).contains("a move of everything");
     assertThat(writeOnBaton(FIRST, "held")).isEqualTo(3);
     long last = writeOnBaton(table, "latest");
     realm.baton("move", "report");
@@ -260,6 +261,16 @@ class FrontedTopicsIT {
 
   private static List<String> values(String bootstrap, TopicPartition partition) throws Exception {
     return AdoptedKafka.readCommitted(bootstrap, partition).stream().map(it -> it.value()).toList();
+  }
+
+  /** An admin client might ask a broker that is stopped. */
+  private MetadataResponseData.MetadataResponsePartition seenBy(int broker) throws Exception {
+    try (var client = new RawClient(kafka.address(broker))) {
+      var answer =
+          (MetadataResponseData)
+              client.call(RawClient.Request.of(new MetadataRequestData().setTopics(null), 11));
+      return answer.topics().find(FIRST.topic()).partitions().getFirst();
+    }
   }
 
   private void signalNodes(String name) throws Exception {

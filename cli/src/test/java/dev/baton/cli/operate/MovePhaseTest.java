@@ -16,7 +16,7 @@ class MovePhaseTest {
     var move =
         new MoveStatus(
             1, from, "new", "running", true, 0, 0, 0, 0, 0, 4, 0, List.of(), 0, "", terms, progress,
-            List.of(), null, null);
+            List.of(), null, null, null);
 
     assertThat(MovePhase.DONE.isReachedBy(move)).isEqualTo(isDone);
   }

@@ -26,6 +26,6 @@ class MoveTextTest {
     return MoveText.of(
         new MoveStatus(
             1, "old", "new", "running", true, 0, 0, 0, 0, 0, 4, 0, List.of(), 0, "", terms,
-            progress, List.of(), null, back));
+            progress, List.of(), null, back, null));
   }
 }

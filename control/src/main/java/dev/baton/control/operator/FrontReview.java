@@ -4,6 +4,7 @@ import dev.baton.control.move.FreshCopies;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
+import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.RealmStatus.Problem;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Routes;
@@ -99,6 +100,16 @@ record FrontReview(List<Survey.Item> items) {
                         new Problem(
                             it.name(), noWayBack(it.route()), remedyForNoWayBack(it.route()))))
         .flatMap(it -> it);
+  }
+
+  List<String> withDirectWriters() {
+    return items.stream()
+        .filter(it -> hasDirectWriter(it.route()))
+        .map(it -> it.topic().getName())
+        .distinct()
+        .sorted()
+        .limit(MoveStatus.OnKafka.MAX_NAMES)
+        .toList();
   }
 
   /** What keeps some held partition from going back now. */

@@ -53,13 +53,19 @@ record KafkaAbandonment(
     if (isOver || kafka.getAbandoned()) {
       done.accept(found);
     } else if (adopter.side().filter(Adopter.KafkaSide::answers).isPresent()) {
-      failed.accept(Replies.refused("Kafka is not lost: its controller answers"));
+      failed.accept(
+          Replies.refused(
+              "Kafka is not lost: %s"
+                  .formatted(
+                      Adoptions.isAsClient(kafka)
+                          ? "its brokers answer"
+                          : "its controller answers")));
     } else if (adopter.otherFollower().isPresent()) {
       // That node may have yet to say that it has lost Kafka too.
       failed.accept(
           Replies.of(
               Status.NOT_YET,
-              "Kafka is not lost: its controller answers node " + adopter.otherFollower().get()));
+              "Kafka is not lost: it answers node " + adopter.otherFollower().get()));
     } else if (!request.acceptLoss()) {
       done.accept(found);
     } else if (!Replies.isOk(word.verdict())) {
@@ -79,7 +85,7 @@ record KafkaAbandonment(
           Losses.Loss.of(
               "(groups)",
               Kind.EVERYTHING,
-              (kafka.getImportedGroupPartitionsCount() == 0
+              (kafka.getImportedGroupPartitionsCount() == 0 && !Adoptions.isAsClient(kafka)
                       ? "every group"
                       : "each group that has yet to be imported")
                   + " loses its committed offsets, and starts by auto.offset.reset"));
@@ -97,8 +103,9 @@ record KafkaAbandonment(
   private static Losses.Loss lossOf(Survey.Item item) {
     Upstream upstream = item.route().getUpstream();
     if (upstream.getPhase() == Upstream.Phase.SHADOWING
-        && !upstream.hasKafkaLeader()
-        && item.route().getLeaderEpoch() == 0) {
+        && (upstream.getFronted()
+            ? !upstream.hasWish()
+            : !upstream.hasKafkaLeader() && item.route().getLeaderEpoch() == 0)) {
       return Losses.Loss.of(item.name(), Kind.EVERYTHING, "was never copied, and starts empty");
     }
     String copy =

@@ -83,14 +83,18 @@ final class KafkaReach implements KafkaOracle {
     new Search(question, first, done).start();
   }
 
-  Stream<Problem> problems() {
+  Stream<Problem> problems(boolean isAsClient) {
     var problems = new ArrayList<Problem>();
     if (followers().isEmpty() && nodes(KafkaNotes::getLostController).findAny().isPresent()) {
       problems.add(
           new Problem(
               Adoptions.KAFKA,
-              "no node reaches its controller. Nothing expires, logins end with their lease, and writes need most of its brokers, or all that hold their topic",
-              "start its controllers or mend the links, or run baton abandon kafka if it is lost for good"));
+              isAsClient
+                  ? "no node can read its metadata. Nothing expires, logins end with their lease, and only the partitions that have been cut take writes"
+                  : "no node reaches its controller. Nothing expires, logins end with their lease, and writes need most of its brokers, or all that hold their topic",
+              "start its "
+                  + (isAsClient ? "brokers" : "controllers")
+                  + " or mend the links, or run baton abandon kafka if it is lost for good"));
     }
     for (int node : nodes(_ -> true).toList()) {
       KafkaNotes notes = notesOf(node).orElseThrow();
@@ -99,7 +103,10 @@ final class KafkaReach implements KafkaOracle {
         problems.add(
             new Problem(
                 "node " + node,
-                drains + "it has lost Kafka's controller: " + notes.getConnection(),
+                drains
+                    + "it has lost Kafka"
+                    + (isAsClient ? ": " : "'s controller: ")
+                    + notes.getConnection(),
                 "mend that link, or the node's properties for Kafka"));
       } else if (notes.getSilentBrokersCount() > 0) {
         problems.add(

@@ -155,6 +155,21 @@ final class KafkaWatch {
                     List.of("__consumer_offsets")));
   }
 
+  Optional<MoveStatus.OnKafka> onKafka() {
+    if (!Adoptions.isAsClient(kafka) || !scope.move().getWithKafka()) {
+      return Optional.empty();
+    }
+    List<String> groups =
+        counts.values().stream()
+            .flatMap(it -> it.getKafka().getGroupsWithMembersList().stream())
+            .distinct()
+            .toList();
+    return Optional.of(
+        new MoveStatus.OnKafka(
+            FrontReview.of(catalog, host.routes()).withDirectWriters(),
+            kafka.getRetired() ? List.of() : groups));
+  }
+
   Optional<String> laggingStandbys() {
     if (Adoptions.isAsClient(kafka)) {
       return FrontReview.of(catalog, host.routes()).obstacleToReturn();

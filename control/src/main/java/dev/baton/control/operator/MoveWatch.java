@@ -215,7 +215,8 @@ final class MoveWatch {
             : progress(move, tally.unsealed, draining, advancing),
         stuck,
         tally.kafka.withGroups(tally.makeup),
-        wayBack(tally));
+        wayBack(tally),
+        tally.kafka.onKafka().orElse(null));
   }
 
   private MoveStatus.WayBack wayBack(Tally tally) {

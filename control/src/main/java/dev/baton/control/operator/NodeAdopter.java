@@ -209,10 +209,11 @@ final class NodeAdopter implements Adopter {
   }
 
   List<RealmStatus.Problem> problems() {
+    boolean isAsClient = Adoptions.isAsClient(catalog.adoptedKafka());
     if (Adoptions.isUnderWay(catalog.adoptedKafka())) {
       return Stream.concat(
-              reach.problems(),
-              Adoptions.isAsClient(catalog.adoptedKafka())
+              reach.problems(isAsClient),
+              isAsClient
                   ? FrontReview.of(catalog.content(), host.routes()).problems()
                   : fencedNodes())
           .toList();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsettled partitions that may still change cluster; none once a pause or cancel holds
  * @param gate why a running move has paused by itself, and what helps, or else empty
  * @param counts none from a node of release 0.1.0, and likewise the way back
+ * @param onKafka only for a move with a Kafka of which Baton is a client
  */
 public record MoveStatus(
     long id,
@@ -33,7 +34,18 @@ public record MoveStatus(
     Progress progress,
     List<Stuck> stuck,
     @Nullable MoveCounts counts,
-    @Nullable WayBack wayBack) {
+    @Nullable WayBack wayBack,
+    @Nullable OnKafka onKafka) {
+
+  /**
+   * The applications that have yet to be pointed at Baton. Each list has at most 100 names.
+   *
+   * @param topics those that have lately had a direct writer
+   * @param groups those that have members there
+   */
+  public record OnKafka(List<String> topics, List<String> groups) {
+    public static final int MAX_NAMES = 100;
+  }
 
   /**
    * What the operator asked for. No topics, and zero percent or handoffs, mean no limit of theirs.

@@ -4,6 +4,7 @@ import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.Admin;
 import dev.baton.cli.option.MoveOptions;
+import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.Adoptions;
 import dev.baton.server.AdminException;
@@ -33,6 +34,12 @@ public final class RetireCommand extends RealmCommand {
       With TLS, Baton's certificates must name the brokers' hosts too. Stop the controllers last.
       Kafka's super users remain, which may be its brokers or ANONYMOUS. baton user list shows them,
       and baton user remove ends those that no client needs.""";
+
+  private static final String LEFT_BY_CLIENT =
+      """
+      Kafka is retired, and Baton no longer connects to it. Its data is no longer needed.
+      The ACLs that keep producers out stay. Kafka refuses new members of the moved groups for up to
+      half an hour, so stop it soon, and delete Baton's copies of the properties file.""";
 
   @Parameters(paramLabel = "CLUSTER", description = "The cluster's name.")
   String cluster = "";
@@ -71,7 +78,10 @@ public final class RetireCommand extends RealmCommand {
               .limit(NODES_NAMED)
               .map(RealmStatus.NodeStatus::kafka)
               .collect(Collectors.joining(","));
-      output.print(new Result(cluster, true), KAFKA_RETIRED.replace("NODES", nodes));
+      boolean wasClient = admin.client().moveStatus().map(MoveStatus::onKafka).isPresent();
+      output.print(
+          new Result(cluster, true),
+          wasClient ? LEFT_BY_CLIENT : KAFKA_RETIRED.replace("NODES", nodes));
       return ExitCode.OK;
     }
     output.print(
