@@ -83,8 +83,13 @@ public final class Scenario {
     return start(seed, layout, _ -> {});
   }
 
+  /** For a caller that boots the realm itself. */
+  public static Scenario unbooted(long seed, Layout layout) {
+    return new Scenario(layout, new Dice(seed), null);
+  }
+
   static Scenario start(long seed, Layout layout, Consumer<Realm> beforeBoot) {
-    var scenario = new Scenario(layout, new Dice(seed), null);
+    Scenario scenario = unbooted(seed, layout);
     beforeBoot.accept(scenario.realm);
     scenario.realm.boot();
     return scenario;

@@ -76,7 +76,7 @@ public final class Simulate implements Callable<Integer> {
       names = "--kind",
       paramLabel = "KIND",
       description =
-          "Make every run one of storms, overload, wipes, abandon, recover, restore, revive, transactions or torn.")
+          "Make every run one of storms, overload, wipes, abandon, recover, restore, revive, transactions, torn or adoption.")
   Simulation.@Nullable Kind kind;
 
   @Option(

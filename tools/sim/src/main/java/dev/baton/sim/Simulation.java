@@ -6,6 +6,7 @@ import static dev.baton.sim.world.Layout.OLD;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.service.ProducerLimits;
+import dev.baton.sim.adoption.AdoptionRun;
 import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Workload;
@@ -54,7 +55,8 @@ public final class Simulation {
     RESTORE,
     REVIVE,
     TRANSACTIONS,
-    TORN
+    TORN,
+    ADOPTION
   }
 
   /** How long a realm that has lost too many disks is watched for a fork. */
@@ -75,9 +77,14 @@ public final class Simulation {
 
   private Kind kind = Kind.STORMS;
 
-  private Simulation(long seed, int timing, Trace.@Nullable Log log) {
+  private Simulation(long seed, @Nullable Kind wanted, int timing, Trace.@Nullable Log log) {
     dice = new Dice(seed);
-    scenario = new Scenario(Layout.random(dice), new Dice(dice.nextLong() + timing), log);
+    Layout layout = Layout.random(dice);
+    scenario =
+        new Scenario(
+            wanted == Kind.ADOPTION ? layout.withOneCluster() : layout,
+            new Dice(dice.nextLong() + timing),
+            log);
     scenario.realm().watchForks(0.001);
     realm = scenario.realm();
     // Dice of their own, so that these draws shift no others.
@@ -106,13 +113,13 @@ public final class Simulation {
   }
 
   public static Outcome run(long seed, @Nullable Kind kind, Trace.@Nullable Log log) {
-    return new Simulation(seed, 0, log).run(seed, kind, 0);
+    return new Simulation(seed, kind, 0, log).run(seed, kind, 0);
   }
 
   /** Runs with the schedule's faults and operator steps, and no others. */
   public static Outcome replay(FaultSchedule schedule, Trace.@Nullable Log log) {
     Kind kind = Kind.valueOf(schedule.kind().toUpperCase(Locale.ROOT));
-    var simulation = new Simulation(schedule.seed(), schedule.timing(), log);
+    var simulation = new Simulation(schedule.seed(), kind, schedule.timing(), log);
     Script script = simulation.realm.script();
     script.follow(schedule.steps());
     Outcome outcome = simulation.run(schedule.seed(), kind, schedule.timing());
@@ -146,6 +153,10 @@ public final class Simulation {
   private void play(@Nullable Kind wanted) {
     Kind drawn = drawKind();
     kind = wanted == null ? drawn : wanted;
+    if (kind == Kind.ADOPTION) {
+      new AdoptionRun(scenario, dice).play();
+      return;
+    }
     if (kind == Kind.TORN) {
       realm.speakKafka();
       realm.boot();
@@ -169,8 +180,8 @@ public final class Simulation {
       case RECOVER -> new DiskLoss(scenario, dice, false).play();
       case RESTORE -> new DiskLoss(scenario, dice, true).play();
       case REVIVE -> new Revival(scenario, dice).play();
-      case TRANSACTIONS, TORN ->
-          throw new IllegalStateException("they need the ports from the boot on");
+      case TRANSACTIONS, TORN, ADOPTION ->
+          throw new IllegalStateException("they boot the realm in their own ways");
     }
   }
 

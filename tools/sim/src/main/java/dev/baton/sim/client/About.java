@@ -3,7 +3,7 @@ package dev.baton.sim.client;
 import dev.baton.core.model.PartitionId;
 
 /** Names a request to a partition, for the trace. */
-record About(PartitionId partition, String verb, Object subject) {
+public record About(PartitionId partition, String verb, Object subject) {
   @Override
   public String toString() {
     return verb + " " + subject + " on " + partition;

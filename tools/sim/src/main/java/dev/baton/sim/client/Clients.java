@@ -78,6 +78,10 @@ public final class Clients {
     return new Connection(this, server, hasty ? dice.spread(20, 3_000) : PATIENT_TIMEOUT_MS);
   }
 
+  public Connection connectTo(Incarnation server, int timeoutMs) {
+    return new Connection(this, server, timeoutMs);
+  }
+
   /** Connects to any node that serves, as soon as there is one. */
   public void connect(Consumer<Connection> connected) {
     List<Incarnation> serving = realm.serving();
@@ -125,7 +129,7 @@ public final class Clients {
     return realm;
   }
 
-  Checks checks() {
+  public Checks checks() {
     return checks;
   }
 

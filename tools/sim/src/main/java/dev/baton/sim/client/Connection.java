@@ -85,7 +85,7 @@ public final class Connection {
   }
 
   /** Sends a request to a partition's leader, through this node. */
-  void call(
+  public void call(
       PartitionId partition,
       Object name,
       Request request,

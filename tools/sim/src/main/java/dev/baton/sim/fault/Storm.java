@@ -91,7 +91,7 @@ public final class Storm implements Witness {
     }
     for (PeerMessage message : envelope.getMessagesList()) {
       for (Entry entry : message.getAppend().getEntriesList()) {
-        if (entry.hasSeal() || entry.hasTrim()) {
+        if (entry.hasSeal() || entry.hasTrim() || entry.getUpstream().hasFront()) {
           PartitionId partition = PartitionId.unpack(message.getPartition());
           aim("sent " + entry.getBodyCase(), envelope.getFrom().getNode(), partition);
         }

@@ -61,8 +61,9 @@ public record KeyedPayload(ByteString sent, long origin, BigInteger left) {
   /** The records that are left. */
   public List<Item> items() {
     String text = sent.toStringUtf8();
-    int open = text.indexOf('[');
-    String[] keys = open < 0 ? null : text.substring(open + 1, text.indexOf(']')).split(",", -1);
+    int open = text.lastIndexOf('[');
+    String[] keys =
+        open < 0 ? null : text.substring(open + 1, text.indexOf(']', open)).split(",", -1);
     return IntStream.range(0, left.bitLength())
         .filter(left::testBit)
         .mapToObj(

@@ -91,6 +91,22 @@ public record Layout(
         oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 128 << 20, storage, USUAL);
   }
 
+  /** Its first cluster alone, as a realm that adopts Kafka has no other. */
+  public Layout withOneCluster() {
+    return new Layout(
+        oldNodes,
+        oldStore,
+        0,
+        newStore,
+        zones,
+        hopMicros,
+        linkMicros,
+        diskMicros,
+        checkpointBytes,
+        storage,
+        relayings);
+  }
+
   public Layout with(ReferenceLimits limits) {
     return new Layout(
         oldNodes,
