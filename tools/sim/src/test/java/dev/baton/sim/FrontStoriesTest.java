@@ -313,6 +313,20 @@ class FrontStoriesTest extends Stories {
   }
 
   @Test
+  void aCutImportsWhatKafkaHasAcknowledged() {
+    front(Map.of());
+    scenario.runFor(3_000);
+    kafka.delayFetches(800);
+    stage.writeDirectly(partition, _ -> {});
+    scenario.runFor(100);
+    kafka.delayFetches(0);
+
+    cut();
+    assertThat(upstream().getAdoptedOffset()).isGreaterThan(log.committed().getLast().offset());
+    stage.check();
+  }
+
+  @Test
   void aDirectWriteAfterTheCutIsNoticed() {
     front(Map.of());
     steadyWriters();

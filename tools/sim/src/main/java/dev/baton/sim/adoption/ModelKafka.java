@@ -52,6 +52,7 @@ public final class ModelKafka implements Witness {
   private Weather weather = Weather.CLEAR;
   private Predicate<Parcel> intercepts = _ -> false;
   private int timeoutMs = 2_000;
+  private int fetchDelayMs;
   private boolean servesFetches = true;
 
   ModelKafka(Realm realm, Dice dice) {
@@ -76,6 +77,11 @@ public final class ModelKafka implements Witness {
   /** For the calls that are made from now on. */
   public void setTimeout(int ms) {
     timeoutMs = ms;
+  }
+
+  /** For the answers that Kafka gives from now on. */
+  public void delayFetches(int ms) {
+    fetchDelayMs = ms;
   }
 
   public void serveFetches(boolean serves) {
@@ -150,7 +156,7 @@ public final class ModelKafka implements Witness {
       ModelKafka.this.<Fetched>call(
           answer ->
               log(partition)
-                  .fetch(offset, lastEpoch, got -> answer.accept(servesFetches ? got : TIMED_OUT)),
+                  .fetch(offset, lastEpoch, got -> pass(got, answer)),
           onLoop(done),
           TIMED_OUT);
     }
@@ -169,6 +175,11 @@ public final class ModelKafka implements Witness {
     @Override
     public long quietMs() {
       return QUIET_MS;
+    }
+
+    private void pass(Fetched got, Consumer<Fetched> answer) {
+      Fetched given = servesFetches ? got : TIMED_OUT;
+      realm.timeline().afterMs(fetchDelayMs, () -> answer.accept(given));
     }
 
     private <T> Consumer<T> onLoop(Consumer<T> done) {
