@@ -48,7 +48,9 @@ final class FeedCredit {
       return term != null && term.isNew() ? Rank.SPARE_COPY : Rank.BACKGROUND;
     }
     boolean isLive =
-        (term != null && term.hasUrgentHandoff()) || (feed.toMember && areAllShort(replica, feed));
+        term != null
+            && (term.hasUrgentHandoff()
+                || (feed.toMember && areAllShort(replica, term.members(), feed)));
     return isLive ? Rank.LIVE : Rank.SPARE_COPY;
   }
 
@@ -64,6 +66,7 @@ final class FeedCredit {
     }
     long end = feed.sentIndex;
     while (end < through
+        && !replica.persistent().hasOnlyClientWrites()
         && log.bytes(feed.sentIndex, end) < maxBytes
         && !isClientWrite(log.entry(end + 1).body())) {
       end++;
@@ -201,12 +204,12 @@ final class FeedCredit {
     return false;
   }
 
-  private static boolean areAllShort(Replica replica, Feed feed) {
+  private static boolean areAllShort(Replica replica, Quorum members, Feed feed) {
     if (!feed.credit.isShort() || !replica.host().peers().intake().own().isShort()) {
       return false;
     }
-    for (Member member : replica.leg().getMembersList()) {
-      Feed other = replica.feeds().to(member.getNode());
+    for (int i = 0; i < members.size(); i++) {
+      Feed other = replica.feeds().to(members.node(i));
       if (other != null && !other.credit.isShort()) {
         return false;
       }

@@ -176,6 +176,11 @@ final class PersistentState {
     return lastLoopOnlyIndex <= log.baseIndex();
   }
 
+  /** If so, no entry in memory need be read to learn that it is a batch or a commit. */
+  boolean hasOnlyClientWrites() {
+    return mayBeUsedForked();
+  }
+
   /** Keeps forked code from this log until its present last entry is forgotten. */
   void keepOnLoop() {
     lastLoopOnlyIndex = log.lastIndex();

@@ -21,7 +21,7 @@ final class Prefetcher {
    * A set would keep objects alive that have long been replaced, so each lasts about this many
    * sweeps. They are forgotten a few at a time, as finding all again at once would delay requests.
    */
-  private static final int SWEEPS_OF_A_SET = 100;
+  private static final int SWEEPS_OF_A_SET = 300;
 
   private static final long SWEEP_MS = 200;
 

@@ -16,13 +16,11 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The time by which records age: that of the realm's second slowest clock. No leader dates a batch
@@ -59,7 +57,10 @@ final class RealmClock {
   private final long startedMs;
 
   /** How far each node's wall clock is ahead of this one's monotonic time. */
-  private final Map<Integer, Long> leadsMs = new TreeMap<>();
+  private final Long2LongHashMap leadsMs = new Long2LongHashMap(UNKNOWN);
+
+  /** The same for those that were up at the last look, of which each Trim takes several. */
+  private final Long2LongHashMap readLeadsMs = new Long2LongHashMap(UNKNOWN);
 
   private long leadMs = UNKNOWN;
 
@@ -124,7 +125,7 @@ final class RealmClock {
       return Optional.empty();
     } else if (inheritedLeadMs != UNKNOWN) {
       return stepSince(inheritedLeadMs);
-    } else if (leadsMs.keySet().stream().anyMatch(this::isWitness)) {
+    } else if (leadsMs.keySet().stream().anyMatch(node -> isWitness(node.intValue()))) {
       return Optional.empty();
     }
     long seenMs = statesOfNodes().mapToLong(NodeState::getClockLastSeenMs).max().orElse(0);
@@ -226,24 +227,28 @@ final class RealmClock {
 
   private long readLeadMs(long steadyMs) {
     long ownMs = host.scheduler().wallClockMs();
-    var up = new HashSet<Integer>();
+    readLeadsMs.clear();
     for (NodeInfo node : host.directory().nodes()) {
       long leastMs = host.directory().wallClockMs(node.getId(), ownMs, steadyMs);
       if (leastMs != NodeDirectory.UNKNOWN_TIME) {
-        up.add(node.getId());
-        leadsMs.put(
+        readLeadsMs.put(
             node.getId(),
             Math.clamp(ownMs, leastMs, leastMs + MemberClocks.MAX_DELAY_MS) - steadyMs);
       }
     }
-    if (up.size() >= ENOUGH_CLOCKS) {
-      leadsMs.keySet().retainAll(up);
+    if (readLeadsMs.size() >= ENOUGH_CLOCKS) {
+      leadsMs.clear();
     }
-    return leadsMs.values().stream()
-        .sorted()
-        .skip(catalog.content().nodes().size() == 1 ? 0 : 1)
-        .findFirst()
-        .orElse(leadMs);
+    leadsMs.putAll(readLeadsMs);
+    long slowestMs = UNKNOWN;
+    long secondMs = UNKNOWN;
+    for (var leads = leadsMs.values().iterator(); leads.hasNext(); ) {
+      long ms = leads.nextValue();
+      secondMs = Math.min(secondMs, Math.max(slowestMs, ms));
+      slowestMs = Math.min(slowestMs, ms);
+    }
+    long foundMs = catalog.content().nodes().size() == 1 ? slowestMs : secondMs;
+    return foundMs == UNKNOWN ? leadMs : foundMs;
   }
 
   private void onStep(ClockStep step) {

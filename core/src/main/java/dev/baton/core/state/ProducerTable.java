@@ -71,7 +71,7 @@ public final class ProducerTable {
    * So these are forgotten as of epoch zero, and {@link TransactionTable} keeps their late batches
    * out.
    */
-  private final Set<Long> transactional;
+  @Hot private final Set<Long> transactional;
 
   private final IdleProducers idle;
   @Hot private final Refusals refusals;
@@ -204,6 +204,9 @@ public final class ProducerTable {
    * @return the answer for a batch that must not be stored, or null
    */
   @Nullable Reply keepEpochForCoordinator(RecordsView sent) {
+    if (sent.transactional == null && transactional.isEmpty()) {
+      return null;
+    }
     byte[] row = rows.get(sent.producerId);
     int epoch = row == null ? sent.producerEpoch : Sequences.epochOf(row);
     if (sent.transactional == null) {

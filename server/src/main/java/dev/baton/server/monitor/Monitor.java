@@ -36,8 +36,8 @@ public final class Monitor {
 
   private static final long FRESH_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A summary costs the protocol loop about 1.4 µs a partition, so summaries take 1.4% of it. */
-  private static final long FRESH_NANOS_PER_PARTITION = 100_000;
+  /** A busy protocol loop takes about 5 µs a partition for a summary, so they take 1.3% of it. */
+  private static final long FRESH_NANOS_PER_PARTITION = 400_000;
 
   private static final long SCRAPE_PATIENCE_MS = 2_000;
 
