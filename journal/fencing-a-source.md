@@ -15,7 +15,7 @@ All else is a pure function of that record and Kafka's ACLs (`AclChanges`), so a
 |---|---|
 | A grant to a named user: literal, prefixed or `*`; `WRITE` or `ALL` | It adds a denial of `WRITE` for that user and topic. The grant stays, with all its other topics and operations |
 | A grant to `User:*` | A denial would hit Baton too. So it adds the grant's other operations, the same grant for Baton, and `WRITE` on each other topic that it covers. Then it deletes the grant |
-| No ACL, and `allow.everyone.if.no.acl.found` | It grants Baton `WRITE`, and everyone the other operations |
+| No ACL, and `allow.everyone.if.no.acl.found` | It grants Baton `WRITE`, and everyone the other operations. Any one ACL ends that default, so a grant of everything comes first and goes last |
 | No authorizer, no right to alter ACLs, or a principal that is no user | Nothing. The topic counts as closed on the operator's word |
 
 | Rule | Otherwise |
@@ -90,6 +90,7 @@ Read in the source of 2.8.2, 3.6.2 and 4.4.0.
 | A KIP-848 member cannot convert a group of another type | `validateOnlineUpgrade` |
 | A group with members refuses a commit without one. **A transaction's passes**, hence G7 | `doCommitOffsets`, `validateOffsetCommit` |
 | A static member's successor replaces it in place | `updateStaticMemberAndRebalance` |
+| An empty group keeps its last protocol type, and the admin client describes only a consumer's. So Baton joins once more as a consumer, and leaves | `GroupMetadata`, `DescribeConsumerGroupsHandler` |
 | Offsets do not expire while a group of another type has a member | `removeExpiredOffsets`, `offsetExpirationCondition` |
 | A denial outranks a grant, and one of `WRITE` leaves `DESCRIBE` | `AclAuthorizer`, `StandardAuthorizerData` |
 | Any ACL on a matching pattern ends `allow.everyone.if.no.acl.found` for that topic, whoever it names | The same |

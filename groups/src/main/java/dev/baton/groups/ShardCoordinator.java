@@ -158,7 +158,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     gate = new ImportGate(shard, log, this::handle);
     var imported = new ImportedCommits(broker, log, committers, sequencer);
     pages = new PageWriter(broker, log, gate, new ImportedMembers(kafka), imported);
-    var copies = new OffsetCopies(broker, log, topicIndex, store, committers, imported);
+    var copies = new OffsetCopies(broker, topicIndex, store, committers, imported);
     sourceGate = new SourceGate(shard, log, kafka, copies, this::admit);
     transactions.start();
     kafka.load(shard, this::start);

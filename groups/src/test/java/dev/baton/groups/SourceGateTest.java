@@ -12,6 +12,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.adopted.SourceGate;
 import dev.baton.groups.proto.SourceCall;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -222,24 +223,26 @@ final class SourceGateTest extends RealmFixture {
 
   @Test
   void noCommitThatBatonAcknowledgesMissesTheWayBack() {
-    for (int ms = 200; ms < 260; ms++) {
+    var outcomes = new HashSet<Errors>();
+    for (int ms = 0; ms < 50; ms++) {
       var story = new SourceGateTest();
-      story.client.commit(Member.NONE, 50);
-      story.realm.clock.advance(250 - story.realm.clock.nowMs() % 250);
-      story.order(GroupOrder.Kind.HAND_BACK);
-      story.realm.clock.advance(ms);
-      // A new term must first ask the partition who has committed last, which takes this long.
+      assertThat(Replies.isOk(story.take())).isTrue();
       story.realm.one.dataDelayMs = 20;
-      var commit =
-          Connection.atOnce(story.realm.one)
-              .sendCommit(Connection.commitRequest(Member.NONE, 1, 9));
+      // It first asks the partition who has committed last, and only then writes.
+      var commit = story.client.sendCommit(Member.NONE, 50);
+      story.realm.clock.advance(ms);
 
+      story.order(GroupOrder.Kind.HAND_BACK);
+      var _ = story.send(SourceCall.newBuilder().setTake(GROUP));
       story.handBack();
 
-      if (commit.getNow(null) == Errors.NONE) {
-        assertThat(story.kafka.offsets).as("after %d ms", ms).containsEntry(1, 9L);
-      }
+      Errors outcome = story.client.await(commit);
+      outcomes.add(outcome);
+      assertThat(story.kafka.offsets)
+          .as("after %d ms", ms)
+          .containsEntry(0, outcome == Errors.NONE ? 50L : 40L);
     }
+    assertThat(outcomes).containsExactlyInAnyOrder(Errors.NONE, Errors.NOT_COORDINATOR);
   }
 
   @Test

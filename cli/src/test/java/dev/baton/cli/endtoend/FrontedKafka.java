@@ -2,6 +2,7 @@ package dev.baton.cli.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.RealmStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +46,7 @@ final class FrontedKafka {
   private final Map<String, String> file =
       new HashMap<>(Map.of("adopt.as", "client", "adopt.quiet.ms", "2000"));
   private int brokers;
+  private String nodes = "";
   private boolean hasLogins;
 
   FrontedKafka(TestKafka kafka, TestRealm realm) {
@@ -130,12 +132,17 @@ final class FrontedKafka {
     }
     System.out.println(Program.run(Program.BATON, "check-kafka", kafka.propertiesFile(file)));
     kafka.adoptBy(realm, 3, file);
+    nodes = realm.bootstrap("new");
     awaitNoProblem();
   }
 
   void awaitNoProblem() throws Exception {
-    realm.awaitHealthy();
-    Program.await("the status has no problem", () -> realm.status().problems().isEmpty());
+    Program.await(
+        "the status has no problem",
+        () -> {
+          RealmStatus status = realm.status();
+          return status.problems().isEmpty() && status.unavailable() + status.degraded() == 0;
+        });
   }
 
   /** Waits until the status of the realm or of its move has the text. */
@@ -184,8 +191,8 @@ final class FrontedKafka {
     return IntStream.range(0, brokers).mapToObj(kafka::address).collect(Collectors.joining(","));
   }
 
-  String baton() throws Exception {
-    return realm.bootstrap("new");
+  String baton() {
+    return nodes;
   }
 
   Node leader(String bootstrap, TopicPartition partition) throws Exception {

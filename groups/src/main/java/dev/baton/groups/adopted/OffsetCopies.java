@@ -16,7 +16,6 @@ import dev.baton.groups.offsets.GroupTopicIndex;
 import dev.baton.groups.offsets.OffsetStore;
 import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.request.TopicIds;
-import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -39,7 +38,6 @@ public final class OffsetCopies {
   record Stored(Map<PartitionId, Position> offsets, boolean hasClientsCommit) {}
 
   private final Broker broker;
-  private final ShardLog log;
   private final GroupTopicIndex topicIndex;
   private final OffsetStore store;
   private final Committers committers;
@@ -47,13 +45,11 @@ public final class OffsetCopies {
 
   public OffsetCopies(
       Broker broker,
-      ShardLog log,
       GroupTopicIndex topicIndex,
       OffsetStore store,
       Committers committers,
       ImportedCommits imported) {
     this.broker = broker;
-    this.log = log;
     this.topicIndex = topicIndex;
     this.store = store;
     this.committers = committers;
@@ -65,10 +61,9 @@ public final class OffsetCopies {
     return topicIndex.groups();
   }
 
-  /** Takes no more commits of the group, and runs the action once all earlier ones are answered. */
-  void close(String group, Runnable action) {
+  /** Takes no more commits of the group. Earlier ones are sent before any later entry commits. */
+  void close(String group) {
     store.close(group);
-    log.afterWrites(null, () -> store.afterCommits(group, action));
   }
 
   void open(String group) {
@@ -76,8 +71,12 @@ public final class OffsetCopies {
     store.reopen(group);
   }
 
-  /** It also shuts earlier terms out of the partitions. */
+  /** It waits for the commits that have been sent, and shuts earlier terms out. */
   void read(String group, Consumer<Stored> done, Consumer<Failure> failed) {
+    store.afterCommits(group, () -> readNow(group, done, failed));
+  }
+
+  private void readNow(String group, Consumer<Stored> done, Consumer<Failure> failed) {
     GroupTopics entry = topicIndex.of(group);
     var commits = new LinkedHashMap<PartitionId, Commit>();
     inSlices(

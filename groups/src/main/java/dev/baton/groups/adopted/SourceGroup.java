@@ -165,12 +165,13 @@ final class SourceGroup {
 
     void handBack() {
       isServed = false;
+      copies.close(name);
       if (phase() == TAKEN) {
         enter(RETURNING, this::handBack);
       } else {
         Consumer<Stored> send =
             ours -> hold(theirs -> copies.place(theirs, it -> export(ours, it, theirs), failed));
-        copies.close(name, () -> copies.read(name, send, failed));
+        copies.read(name, send, failed);
       }
     }
 
