@@ -50,6 +50,7 @@ public final class DataCenter implements Hardware {
   public DataCenter(Realm realm, Specs specs) {
     this.specs = specs;
     timeline = realm.timeline();
+    TimeShared oneCpu = newCores("shared");
     TimeShared oneDisk = newDisk("shared");
     List<Integer> nodes = realm.layout().nodeIds();
     int sources = realm.layout().oldNodes();
@@ -59,10 +60,10 @@ public final class DataCenter implements Hardware {
           nodes.get(i),
           specs.sharedHosts() && i >= sources && i < 2 * sources
               ? hostOf(nodes.get(i - sources))
-              : new Host(timeline, name, specs, specs.oneDisk() ? oneDisk : newDisk(name)));
+              : new Host(timeline, name, specs, specs.oneCpu() ? oneCpu : newCores(name), specs.oneDisk() ? oneDisk : newDisk(name)));
     }
     for (int i = 0; i < specs.clientHosts(); i++) {
-      clientHosts.add(new Host(timeline, "client" + i, specs, newDisk("client")));
+      clientHosts.add(new Host(timeline, "client" + i, specs, newCores("client" + i), newDisk("client")));
     }
     toNew = new Bottleneck(timeline, new Meter("link", "to new"), specs.linkRoundTripMicros());
     toOld = new Bottleneck(timeline, new Meter("link", "to old"), specs.linkRoundTripMicros());
@@ -200,6 +201,10 @@ public final class DataCenter implements Hardware {
     var all = new LinkedHashSet<>(hosts.values());
     all.addAll(clientHosts);
     return all;
+  }
+
+  private TimeShared newCores(String owner) {
+    return new TimeShared(timeline, new Meter(owner, "cores"), 1);
   }
 
   private TimeShared newDisk(String owner) {

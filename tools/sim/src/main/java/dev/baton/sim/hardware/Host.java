@@ -25,10 +25,10 @@ public final class Host {
   final Bottleneck in;
   private final Specs specs;
 
-  Host(Timeline timeline, String name, Specs specs, TimeShared disk) {
+  Host(Timeline timeline, String name, Specs specs, TimeShared cores, TimeShared disk) {
     this.specs = specs;
     this.disk = disk;
-    cores = new TimeShared(timeline, new Meter(name, "cores"), 1);
+    this.cores = cores;
     out = new Bottleneck(timeline, new Meter(name, "network out"), CARD_BUFFER_MICROS);
     in = new Bottleneck(timeline, new Meter(name, "network in"), CARD_BUFFER_MICROS);
   }

@@ -6,6 +6,7 @@ import dev.baton.core.port.Scale;
  * What a realm runs on, at full scale. Rates are for a second, and may be infinite.
  *
  * @param cores of a host, beside those that its network takes
+ * @param oneCpu whether all nodes share so many cores
  * @param oneDisk whether all nodes share one disk of that rate
  * @param journalWeight a journal's share of a busy disk, against that of each other thread
  * @param packets of a host, each way. Clients' hosts have as many
@@ -15,6 +16,7 @@ import dev.baton.core.port.Scale;
 public record Specs(
     Scale scale,
     double cores,
+    boolean oneCpu,
     int clientLoops,
     double diskMegabytes,
     boolean oneDisk,

@@ -63,6 +63,11 @@ final class Disturbances {
     if (options.weakHosts > 0) {
       weakenInTurn();
     }
+    if (options.weakNode != 0) {
+      faultyUntilMs.put(options.weakNode, Long.MAX_VALUE / 2);
+      note("the host of n" + options.weakNode + " is weak");
+      center.hostOf(options.weakNode).ration(Set.copyOf(options.weakIn), options.weakShare);
+    }
     if (options.halvedSeconds > 0) {
       weaken(realm.machines(), options.halvedSeconds * 1_000L, () -> {});
       begin("all hosts are weak", options.halvedSeconds * 1_000L);

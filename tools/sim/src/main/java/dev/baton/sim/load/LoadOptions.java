@@ -59,6 +59,9 @@ final class LoadOptions {
   @Option(names = "--cores", paramLabel = "N", description = "Of a host.")
   double cores = AMPLE_CORES;
 
+  @Option(names = "--one-cpu", negatable = true, description = "All nodes share so many cores.")
+  boolean oneCpu;
+
   @Option(names = "--client-loops", paramLabel = "N", description = "Of a node.")
   int clientLoops = 2;
 
@@ -104,6 +107,9 @@ final class LoadOptions {
   @Option(names = "--hold", description = "The move keeps the source as a standby.")
   boolean hold;
 
+  @Option(names = "--back", description = "The move is the way back from a hold.")
+  boolean back;
+
   @Option(names = "--copy-first", description = "The move copies history before each handoff.")
   boolean copyFirst;
 
@@ -121,6 +127,9 @@ final class LoadOptions {
 
   @Option(names = "--weak", paramLabel = "N", description = "Weak hosts, others each 10 s.")
   int weakHosts;
+
+  @Option(names = "--weak-node", paramLabel = "ID", description = "Its host is weak throughout.")
+  int weakNode;
 
   @Option(
       names = "--weak-in",
@@ -169,6 +178,9 @@ final class LoadOptions {
           "counts, rates and times must be positive, and the warm-up at least %d s"
               .formatted(Verdicts.WINDOW_SECONDS));
     }
+    if (weakNode != 0 && !layout().nodeIds().contains(weakNode)) {
+      throw new IllegalArgumentException("--weak-node must be one of " + layout().nodeIds());
+    }
     if (width > scale().ofPartitions(partitions)) {
       throw new IllegalArgumentException("--width is more than the simulated partitions");
     }
@@ -182,6 +194,7 @@ final class LoadOptions {
     return new Specs(
         scale(),
         ample ? AMPLE_CORES : cores,
+        oneCpu,
         clientLoops,
         ample ? NO_LIMIT : diskMegabytes,
         oneDisk,

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.sim.check.Checks;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 
 /** One run: it sets the realm up at no cost, loads it, and then has every message read. */
@@ -61,11 +63,16 @@ final class LoadRun {
     realm.demand(
         "producers get ids", STEP_LIMIT_MS, () -> crowd.isReady() ? null : "some have none");
     writeHistory(crowd);
+    if (options.back) {
+      startMove(false);
+      realm.demand("the move is held", STEP_LIMIT_MS, () -> watch.hasAllMoved() ? null : "it runs");
+      watch.turnRound();
+    }
     double rate = (double) options.rate / options.thinTraffic;
     crowd.setRate(rate);
     realm.timeline().runFor(SETTLE_MS);
 
-    center.limit(realm.cluster(OLD));
+    center.limit(options.back ? realm.machines() : realm.cluster(OLD));
     watch.start();
     var _ = crowd.takeFigures();
     report.heading();
@@ -74,7 +81,7 @@ final class LoadRun {
     }
     disturbances.start(crowd, rate);
     if (!options.control) {
-      startMove();
+      startMove(options.back);
     }
     for (int second = 0; second < options.seconds || isMoving(second); second++) {
       runSecond(second, crowd);
@@ -96,6 +103,9 @@ final class LoadRun {
     // They know only the simulator's own payloads. The crowd checks Kafka's.
     checks.witnessesOfRecords().forEach(realm::removeWitness);
     realm.addWitness(watch);
+    if (options.oneDisk || options.oneCpu) {
+      realm.machines().forEach(it -> it.moveToHost("shared"));
+    }
     realm.speakKafka();
     realm.setStripes(0);
     realm.limitHeap(LoadOptions.HEAP_BYTES);
@@ -143,25 +153,23 @@ final class LoadRun {
     }
   }
 
-  private void startMove() {
+  private void startMove(boolean back) {
+    boolean hold = options.hold || options.back;
     var request =
-        new MoveRequest(
-            OLD, NEW, List.of(), List.of(), 0, 0, 0, options.copyFirst, options.hold, List.of());
+        new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, options.copyFirst, hold, List.of());
+    Consumer<Reply> done =
+        reply -> {
+          disturbances.note(
+              Replies.isOk(reply) ? "the move starts" : "no move: " + reply.getReason());
+          if (!Replies.isOk(reply)) {
+            realm.timeline().afterMs(MOVE_RETRY_MS, () -> startMove(back));
+          }
+        };
     Incarnation node = realm.serving().getLast();
     node.run(
-        () ->
-            node.operator()
-                .startMove(
-                    request,
-                    reply -> {
-                      disturbances.note(
-                          Replies.isOk(reply)
-                              ? "the move starts"
-                              : "no move: " + reply.getReason());
-                      if (!Replies.isOk(reply)) {
-                        realm.timeline().afterMs(MOVE_RETRY_MS, this::startMove);
-                      }
-                    }));
+        back
+            ? () -> node.operator().moveBack(List.of(), done)
+            : () -> node.operator().startMove(request, done));
   }
 
   private boolean isMoving(int second) {

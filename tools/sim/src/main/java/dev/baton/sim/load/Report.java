@@ -68,6 +68,9 @@ final class Report {
     if (!second.reactions().isEmpty()) {
       out.accept(INDENT + reactions(second));
     }
+    if (!watched.isEmpty()) {
+      out.accept(INDENT + "partitions led: " + ledAtFullScale(second));
+    }
     second.nodes().forEach((node, state) -> explain(node, state, clients));
   }
 
@@ -118,6 +121,12 @@ final class Report {
               .map(it -> "; " + it)
               .collect(Collectors.joining()));
     }
+  }
+
+  private String ledAtFullScale(Second second) {
+    return second.led().entrySet().stream()
+        .map(it -> "n" + it.getKey() + " " + it.getValue() * scale.partitions())
+        .collect(Collectors.joining(", "));
   }
 
   private static String reactions(Second second) {

@@ -11,6 +11,9 @@ final class Scenarios {
       "--old 60 --new 90 --partitions 24000 --producers 40000 --warm-up 5 --seconds 30 "
           + REAL_HOSTS;
 
+  private static final String WEAK_SOURCE =
+      "--rate 150000 --history 3000 --weak-node 1 --weak-in CPU --seconds 30 " + REAL_HOSTS;
+
   /** The measured runs had warmed up for 100 s, which fills their journals and leaves a history. */
   private static final String RATIONED = "--history 3600 --storm 3 ";
 
@@ -38,6 +41,8 @@ final class Scenarios {
         "narrow-link",
         "--old 3 --new 3 --partitions 24 --producers 1 --width 24 --rate 660 --history 150 --thin 1 --thin-partitions 1 --link 20 --hold --warm-up 5 --seconds 30");
     ALL.put("tenth", "--rate 150000 --storm 8 " + REAL_HOSTS);
+    ALL.put("weak-source", WEAK_SOURCE);
+    ALL.put("weak-way-back", WEAK_SOURCE + " --back");
     ALL.put(
         "northwind",
         "--rate 750000 --history 20000 --shared-hosts --weak 15 --weak-in CPU,PACKETS "

@@ -45,6 +45,8 @@ final class Watch implements Witness {
   private final Map<PartitionId, Lead> leads = new HashMap<>();
   private final Set<Integer> slow = new HashSet<>();
   private final Set<Integer> starved = new HashSet<>();
+  private String from = Layout.OLD;
+  private String to = Layout.NEW;
   private List<Reaction> reactions = new ArrayList<>();
 
   Watch(
@@ -92,7 +94,7 @@ final class Watch implements Witness {
         clients,
         seen,
         (int) routes.stream().filter(it -> !isMoved(it) && hasLeft(it)).count(),
-        (int) routes.stream().filter(Watch::isMoved).count(),
+        (int) routes.stream().filter(this::isMoved).count(),
         routes.stream()
             .collect(Collectors.groupingBy(Route::getLeader, TreeMap::new, Collectors.counting())),
         readings.values().stream()
@@ -104,13 +106,22 @@ final class Watch implements Witness {
         disturbances.takeNotes());
   }
 
-  private static boolean hasLeft(Route route) {
-    return route.getLeg().getCluster().equals(Layout.NEW) || Routes.isPlannedOn(route, Layout.NEW);
+  boolean hasAllMoved() {
+    return latestRoutes().stream().allMatch(this::isMoved);
   }
 
-  private static boolean isMoved(Route route) {
-    return route.getLeg().getCluster().equals(Layout.NEW)
-        && !Routes.hasHistoryOn(route, Layout.OLD);
+  /** From now on the move is the way back. */
+  void turnRound() {
+    from = Layout.NEW;
+    to = Layout.OLD;
+  }
+
+  private boolean hasLeft(Route route) {
+    return route.getLeg().getCluster().equals(to) || Routes.isPlannedOn(route, to);
+  }
+
+  private boolean isMoved(Route route) {
+    return route.getLeg().getCluster().equals(to) && !Routes.hasHistoryOn(route, from);
   }
 
   private List<Route> latestRoutes() {
