@@ -1,6 +1,6 @@
 package dev.baton.control.maintenance;
 
-import dev.baton.core.model.Headroom;
+import dev.baton.core.model.Room;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.NodeState;
 import java.util.Optional;
@@ -36,7 +36,8 @@ final class ClusterLoad {
   private static boolean queuesWork(NodeState state) {
     return state.getOutOfPackets()
         || state.getSyncMs() >= STALLED_SYNC_MS
-        || !Headroom.of(state.toBuilder().clearSyncMs().build()).hasRoom();
+        || state.getBacklogPercent() > 0
+        || Math.min(Room.usualOf(state).loop(), Room.usualOf(state).link()) < Room.RESERVE;
   }
 
   private static boolean isCommon(

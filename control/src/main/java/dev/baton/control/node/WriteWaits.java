@@ -2,7 +2,8 @@ package dev.baton.control.node;
 
 import dev.baton.core.api.WriteDelays;
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.Headroom;
+import dev.baton.core.model.Room;
+import dev.baton.core.peer.Shortage;
 import dev.baton.core.proto.NodeState;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Puts the worst recent {@link WriteDelays} in this node's state, for operators and moves, and
- * whether it has lacked {@link Headroom} for long enough to give some leaders away.
+ * whether it has lacked {@link Room} for long enough to give some leaders away.
  */
 final class WriteWaits {
   private static final long INTERVAL_MS = 250;
@@ -30,6 +31,9 @@ final class WriteWaits {
 
   /** A request needs several turns of so late a loop, even if none is being timed. */
   private static final int LONG_LAG_MS = 75;
+
+  /** From here on credit returns more slowly than it has lately. */
+  private static final int SLOWING_BACKLOG_PERCENT = 50;
 
   private static final long LASTING_MS = 3_000;
 
@@ -53,7 +57,6 @@ final class WriteWaits {
   void start() {
     host.scheduler().after(INTERVAL_MS, this::start);
     NodeState nodeState = host.directory().nodeState();
-    host.directory().averageHeadroom().sample(INTERVAL_MS);
     // A request has waited for the loop before it is timed.
     note(new WriteDelays(takeLongestWriteMs.getAsLong() + nodeState.getLagMs(), 0));
     long nowMs = host.scheduler().nowMs();
@@ -69,14 +72,15 @@ final class WriteWaits {
           .setNodeState(nodeState.toBuilder().setWriteWaitMs(waitMs).setRecordAgeMs(ageMs));
     }
     host.observer().measured(host.directory().nodeState());
-    Headroom room = Headroom.of(nodeState);
     boolean pushesBack =
-        room.connections() == 0 || (room.disk() == 0 && nodeState.getBacklogPercent() > 0);
+        host.directory().spareConnections(host.node()) == 0
+            || nodeState.getBacklogPercent() >= SLOWING_BACKLOG_PERCENT;
     boolean waitsLong = waitMs >= LONG_WAIT_MS || nodeState.getLagMs() >= LONG_LAG_MS;
     boolean inCharge =
         !host.directory().isSlow(host.node())
             && host.directory().nearPeers().anyMatch(host.directory()::isUp);
-    noteOverload(inCharge && (pushesBack || (room.cpu() <= Headroom.RESERVE && waitsLong)));
+    noteOverload(
+        inCharge && (pushesBack || (Shortage.of(nodeState, Room.Resource.LOOP) && waitsLong)));
   }
 
   private void noteOverload(boolean struggles) {

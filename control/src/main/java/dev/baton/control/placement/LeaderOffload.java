@@ -1,7 +1,7 @@
 package dev.baton.control.placement;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.Headroom;
+import dev.baton.core.model.Room;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import java.util.HashMap;
@@ -54,9 +54,9 @@ public final class LeaderOffload {
     full.clear();
     overloaded.clear();
     for (NodeInfo node : host.directory().nodesOf(host.cluster())) {
-      Headroom room = host.directory().headroom(node.getId());
+      int loop = host.directory().usualRoom(node.getId()).loop();
       if (host.directory().isUp(node.getId())
-          && Math.min(room.cpu(), room.connections()) <= Headroom.RESERVE) {
+          && Math.min(loop, host.directory().spareConnections(node.getId())) <= Room.RESERVE) {
         full.add(node.getId());
       }
       if (isOverloaded(node.getId())) {
@@ -66,7 +66,7 @@ public final class LeaderOffload {
     overloaded.forEach(placer::spare);
     relievedAtMs.keySet().forEach(placer::spare);
     full.stream()
-        .filter(node -> host.directory().headroom(node).connections() <= Headroom.RESERVE)
+        .filter(node -> host.directory().spareConnections(node) <= Room.RESERVE)
         .forEach(placer::spare);
     if (nowMs >= nextPartMs) {
       nextPartMs = nowMs + BETWEEN_PARTS_MS;
@@ -98,7 +98,7 @@ public final class LeaderOffload {
   boolean allows(int giver, int taker, int weight, Placer placer) {
     long load = (long) placer.leads(giver) + given.get(giver);
     int roomPercent =
-        Math.min(host.directory().headroom(taker).least(), averageRoom(taker)) - Headroom.RESERVE;
+        Math.min(host.directory().room(taker).least(), averageRoom(taker)) - Room.RESERVE;
     return averageRoom(taker) - averageRoom(giver) >= CLEAR_GAP_PERCENT
         && given.get(giver) * 100L < load * partPercent(giver, taker)
         && (taken.get(taker) + weight) * 100L <= load * roomPercent;
@@ -111,7 +111,7 @@ public final class LeaderOffload {
   private int partPercent(int giver, int taker) {
     NodeState from = host.directory().nodeState(giver);
     NodeState to = host.directory().nodeState(taker);
-    if (from == null || to == null || Headroom.of(from).cpu() > 0) {
+    if (from == null || to == null || Room.of(from).loop() > 0) {
       return LEAST_PART_PERCENT;
     }
     return Math.max(
@@ -119,11 +119,12 @@ public final class LeaderOffload {
   }
 
   private boolean isStillBusy(int node) {
-    return host.directory().isUp(node) && averageRoom(node) <= Headroom.RESERVE;
+    return host.directory().isUp(node) && averageRoom(node) <= Room.RESERVE;
   }
 
   private int averageRoom(int node) {
-    return host.directory().averageHeadroom().percentOf(node);
+    return Math.min(
+        host.directory().usualRoom(node).least(), host.directory().spareConnections(node));
   }
 
   void count(int giver, int taker, int weight) {

@@ -2,7 +2,6 @@ package dev.baton.control.placement;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
-import dev.baton.core.model.Headroom;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.NodeInfo;
@@ -141,7 +140,7 @@ public final class SeatLoans {
     return serves(directory, route, node)
         && !directory.isSlow(node)
         && !HealthGate.isDiskLow(directory, node)
-        && directory.headroom(node).least() >= Headroom.RESERVE;
+        && !directory.usualRoom(node).isFull();
   }
 
   private static boolean serves(NodeDirectory directory, Route route, int node) {

@@ -362,7 +362,7 @@ final class Election {
   private List<Integer> line() {
     var line = new ArrayList<>(Routes.nodes(persistent.leg()));
     Collections.rotate(line.subList(1, line.size()), Hashing.hash(replica.id().packed()));
-    line.sort(Comparator.comparing(node -> host.directory().headroom(node).connections() == 0));
+    line.sort(Comparator.comparing(node -> host.directory().spareConnections(node) == 0));
     line.sort(Comparator.comparing(host.directory()::isDraining));
     return line;
   }

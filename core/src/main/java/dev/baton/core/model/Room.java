@@ -18,6 +18,20 @@ public record Room(int loop, int disk, int link) {
   /** That of a node that is down. */
   public static final Room NONE = new Room(0, 0, 0);
 
+  /** With less of a resource spare, a node is full. The rest is for bursts. */
+  public static final int RESERVE = 15;
+
+  /** A loop that is this late with no work of its own waits for a core. */
+  private static final int IDLE_LAG_MS = 10;
+
+  /** How late a loop is at half of the load that it can carry. */
+  private static final int HALF_FULL_LAG_MS = 2;
+
+  // At these a node of an earlier build has no room.
+  private static final int FULL_BACKLOG_PERCENT = 50;
+  private static final int FULL_SYNC_MS = 100;
+  private static final int FULL_ROUND_TRIP_MS = 400;
+
   public enum Resource {
     LOOP,
     DISK,
@@ -39,6 +53,22 @@ public record Room(int loop, int disk, int link) {
     return node.hasUsualQueues() ? of(node.getUsualQueues()) : ofEarlierBuild(node);
   }
 
+  /**
+   * How much of what its loop could carry a node carries, and over 100 if it waits for a core.
+   *
+   * <p>The share of time with work overstates that, as a loop with more to do gathers more in each
+   * turn: it is 85% at a third of the most, and 95% at five sixths. Its fourth power is near the
+   * truth. A loop that loses its core at times is fuller than that, which shows as a queue's delay
+   * does. See journal/room-of-a-loop.md.
+   */
+  public static int loopPercent(NodeState node) {
+    double occupied = Math.max(node.getBusyPercent(), node.getOccupiedPercent()) / 100.0;
+    double lagMs = node.getLagMs();
+    double byLag = Math.min(occupied, lagMs / (lagMs + HALF_FULL_LAG_MS));
+    double late = lagMs / (IDLE_LAG_MS + node.getBusyPercent() / 3.0);
+    return (int) (100 * Math.max(Math.max(StrictMath.pow(occupied, 4), byLag), late));
+  }
+
   public int spare(Resource resource) {
     return switch (resource) {
       case LOOP -> loop;
@@ -58,6 +88,18 @@ public record Room(int loop, int disk, int link) {
         : loop <= link ? Resource.LOOP : Resource.LINK;
   }
 
+  /** Whether work that could go elsewhere, or wait, should do so. */
+  public boolean isFull() {
+    return least() < RESERVE;
+  }
+
+  /**
+   * Copies fill a disk or a link and then yield it, but a full loop has only less work to hope for.
+   */
+  public boolean isLoopFull() {
+    return loop < RESERVE;
+  }
+
   /** Whether some resource is used up, so that more work would only queue. */
   public boolean isShort() {
     return least() == 0;
@@ -75,11 +117,16 @@ public record Room(int loop, int disk, int link) {
   }
 
   private static Room ofEarlierBuild(NodeState node) {
-    Headroom room = Headroom.of(node);
-    return new Room(room.cpu(), room.disk(), room.link());
+    // The loop times a sync, which adds up to two of its turns. It is late by half a turn.
+    int syncMs = node.getSyncMs() - 4 * node.getLagMs();
+    int backlog = 100 * node.getBacklogPercent() / FULL_BACKLOG_PERCENT;
+    return new Room(
+        spare(loopPercent(node)),
+        spare(Math.max(backlog, 100L * syncMs / FULL_SYNC_MS)),
+        spare(100L * node.getRoundTripMs() / FULL_ROUND_TRIP_MS));
   }
 
-  private static int spare(int queuePercent) {
+  private static int spare(long queuePercent) {
     return Math.clamp(100 - queuePercent, 0, 100);
   }
 }

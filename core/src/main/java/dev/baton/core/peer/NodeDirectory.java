@@ -3,7 +3,6 @@ package dev.baton.core.peer;
 import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.model.BatchLimit;
-import dev.baton.core.model.Headroom;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Room;
 import dev.baton.core.port.Observer;
@@ -54,7 +53,6 @@ public final class NodeDirectory {
   private final Duties duties;
   private final SlowNodes slowNodes;
   private final Starvation starvation;
-  private final AverageHeadroom averageHeadroom = new AverageHeadroom(this);
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
   private WriterPool outboxBuffers = new WriterPool(0);
   private final Set<String> retiredClusters = new HashSet<>();
@@ -322,9 +320,10 @@ public final class NodeDirectory {
     return link != null && link.up ? link.nodeState : null;
   }
 
-  public Headroom headroom(int node) {
+  /** The percentage of the connections that its Kafka port allows that are free. */
+  public int spareConnections(int node) {
     NodeState stands = nodeState(node);
-    return stands == null ? Headroom.NONE : Headroom.of(stands);
+    return stands == null ? 0 : Math.max(0, 100 - stands.getConnectionsPercent());
   }
 
   /** What the node has to spare at this moment. */
@@ -337,10 +336,6 @@ public final class NodeDirectory {
   public Room usualRoom(int node) {
     NodeState stands = nodeState(node);
     return stands == null ? Room.NONE : Room.usualOf(stands);
-  }
-
-  public AverageHeadroom averageHeadroom() {
-    return averageHeadroom;
   }
 
   /** The least that a node's wall clock shows, given this node's wall clock and monotonic time. */

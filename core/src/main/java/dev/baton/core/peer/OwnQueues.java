@@ -14,9 +14,6 @@ public final class OwnQueues {
   /** Longer than a storm of reconnects, or a store's write of its buffer. */
   private static final double USUAL_OVER_MS = 3_000;
 
-  /** A loop that is this late with no work of its own waits for a core. */
-  private static final int IDLE_LAG_MS = 10;
-
   private static final long SYNC_LIMIT_MS = 25;
 
   private static final long SYNC_SLICE_MS = 100;
@@ -76,7 +73,7 @@ public final class OwnQueues {
     boolean hasGrown = journal.position() != journalPosition;
     journalPosition = journal.position();
     liveShare += weight(nowMs, WRITING_OVER_MS) * ((hasGrown ? 1 : 0) - liveShare);
-    int loop = loopPercent(state);
+    int loop = Room.loopPercent(state);
     int disk = diskPercent(state, nowMs);
     int link = linkPercent(nowMs);
     double weight = weight(nowMs, USUAL_OVER_MS);
@@ -89,16 +86,6 @@ public final class OwnQueues {
         state.toBuilder()
             .setQueues(queues(loop, disk, link).setIdle(isIdle()))
             .setUsualQueues(queues((int) usualLoop, (int) usualDisk, (int) usualLink)));
-  }
-
-  /**
-   * A loop that must wait to be woken may seem idle, and only its lateness shows that it is full. A
-   * busy loop's own turns also make it somewhat late.
-   */
-  private static int loopPercent(NodeState state) {
-    return Math.max(
-        Math.max(state.getBusyPercent(), state.getOccupiedPercent()),
-        100 * state.getLagMs() / (IDLE_LAG_MS + state.getBusyPercent() / 3));
   }
 
   private int diskPercent(NodeState state, long nowMs) {

@@ -38,7 +38,7 @@ class FullTargetStoriesTest extends MaintenanceStories {
   private void fillTargetWhenLeft(int partitions) {
     scenario.runUntil("enough have moved", () -> left() <= partitions);
     scenario.order("pause", Operator::pauseMove);
-    realm.cluster(NEW).forEach(it -> keepWorking(it, () -> 9, 1));
+    realm.cluster(NEW).forEach(it -> keepWorking(it, () -> 35, 1));
     scenario.runFor(10_000);
     assertThat(left()).isPositive();
     scenario.order("resume", Operator::resumeMove);
