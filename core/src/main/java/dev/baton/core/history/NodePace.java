@@ -29,8 +29,12 @@ public final class NodePace {
     long liveBytes = host.journal().position() - journalPosition;
     journalPosition += liveBytes;
     Queues own = host.directory().nodeState().getQueues();
-    int disk = own.getIdle() ? worstOnHost(Queues::getDiskPercent) : own.getDiskPercent();
-    int loop = own.getIdle() ? worstOnHost(Queues::getLoopPercent) : own.getLoopPercent();
+    int disk =
+        own.getIdle()
+            ? worstOnHost(it -> it.getQueues().getDiskPercent())
+            : Math.max(own.getDiskPercent(), worstOnHost(NodePace::diskOfNeighbour));
+    int loop =
+        own.getIdle() ? worstOnHost(it -> it.getQueues().getLoopPercent()) : own.getLoopPercent();
     pacer.onInterval(Math.max(disk, own.getLinkPercent()), FEEDBACK_MS, liveBytes);
     pacer.onLoopInterval(loop, FEEDBACK_MS);
     NodeState state = host.directory().nodeState();
@@ -51,14 +55,22 @@ public final class NodePace {
     }
   }
 
-  /** A node with no writes of its own makes way for those that may share its cores and its disk. */
-  private int worstOnHost(ToIntFunction<Queues> percent) {
+  /**
+   * A shared disk gives each writer as much, so the node with the most live writes falls behind
+   * while the others see room. Its disk may be its own, so it counts only once it is behind.
+   */
+  private static int diskOfNeighbour(NodeState neighbour) {
+    return neighbour.getBacklogPercent() > 0 ? neighbour.getQueues().getDiskPercent() : 0;
+  }
+
+  /** Of the nodes with live writes that may share this one's cores and disk. */
+  private int worstOnHost(ToIntFunction<NodeState> percent) {
     String ownHost = host.directory().selfInfo().getHost();
     int most = 0;
     for (NodeInfo node : host.directory().nodes()) {
       NodeState state = host.directory().nodeState(node.getId());
       if (state != null && node.getHost().equals(ownHost) && !state.getQueues().getIdle()) {
-        most = Math.max(most, percent.applyAsInt(state.getQueues()));
+        most = Math.max(most, percent.applyAsInt(state));
       }
     }
     return most;

@@ -3,6 +3,7 @@ package dev.baton.core.leg;
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.flow.Credit;
 import dev.baton.core.flow.Rank;
+import dev.baton.core.model.Room;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
@@ -59,6 +60,10 @@ final class FeedCredit {
    * client, so the election or handoff of a quiet partition gets through.
    */
   static long endOfRun(Replica replica, Feed feed, Rank rank, long through, int maxBytes) {
+    if (rank == Rank.BACKGROUND && yieldsToTheCopy(replica, feed)) {
+      leaveBehind(replica, feed);
+      return feed.sentIndex;
+    }
     Log log = replica.persistent().log();
     long room = appliesTo(replica) && !takesOver(replica, feed) ? feed.credit.room(rank) : maxBytes;
     if (room > 0) {
@@ -106,8 +111,19 @@ final class FeedCredit {
   private static boolean wouldFallAgain(Replica replica, Feed feed) {
     long longAgoMs = replica.host().scheduler().taskMs() - MAX_LEFT_BEHIND_MS;
     return feed.broughtBackAtMs > longAgoMs
+        || yieldsToTheCopy(replica, feed)
         || (feed.leftBehindAtMs > longAgoMs
             && (feed.credit.isShort() || feed.credit.isAwaited(Rank.BACKGROUND)));
+  }
+
+  /**
+   * A former member's disk shows no queue to its feeders until its store is far behind. By then
+   * they have taken the room of its own writes, and that of the copy which ends the handoff.
+   */
+  private static boolean yieldsToTheCopy(Replica replica, Feed feed) {
+    return feed.isBackground
+        && replica.route().getUnreleased()
+        && replica.host().directory().usualRoom(feed.node).disk() < Room.RESERVE;
   }
 
   static void spend(Replica replica, Feed feed, Rank rank, AppendMessage append) {

@@ -64,6 +64,18 @@ class NodePaceTest {
     assertThat(bytesPerSecond()).isEqualTo(FLOOR);
   }
 
+  @Test
+  void withLiveWritesOnlyThoseOfANodeOnItsHostWhoseStoreIsBehind() {
+    publish(node, Queues.newBuilder());
+    publish(other, Queues.newBuilder().setDiskPercent(200));
+    assertThat(bytesPerSecond()).isGreaterThan(10 * FLOOR);
+
+    var behind = other.host.directory().nodeState().toBuilder().setBacklogPercent(10);
+    other.host.directory().setNodeState(behind);
+    realm.settle();
+    assertThat(bytesPerSecond()).isEqualTo(FLOOR);
+  }
+
   private void publish(TestNode at, Queues.Builder queues) {
     at.host.directory().setNodeState(at.host.directory().nodeState().toBuilder().setQueues(queues));
     realm.settle();
