@@ -177,7 +177,7 @@ public final class Mover {
         || !Routes.nodes(route.getLeg()).stream().allMatch(directory::isUp)) {
       return Urgency.AT_RISK;
     }
-    if (directory.usualRoom(leader).isShort()) {
+    if (queue.needsRelief(leader)) {
       return heaviest.contains(leader) ? Urgency.FULL_AND_HEAVY : Urgency.FULL;
     }
     return heaviest.contains(leader) ? Urgency.HEAVY : Urgency.NONE;
@@ -294,8 +294,16 @@ public final class Mover {
         || (route.getMoveId() >= move.getId()
             && Routes.isPlannedOn(route, host.cluster())
             && !host.directory().slowNodes().wouldLead(route.getPlanned())
+            && !awaitsAFullLeader(route)
             && route.getPlanned().getNodesList().stream()
                 .noneMatch(node -> Repairer.isLostToPlans(host, node)));
+  }
+
+  /** A handoff waits for its next leader, which may never catch up where another member has. */
+  private boolean awaitsAFullLeader(Route route) {
+    List<Integer> nodes = route.getPlanned().getNodesList();
+    return host.directory().usualRoom(nodes.getFirst()).isLoopFull()
+        && !nodes.stream().allMatch(node -> Balancer.isColdOrFull(host, node));
   }
 
   private boolean isLed(Survey.Item item) {

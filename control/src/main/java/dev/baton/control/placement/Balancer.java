@@ -119,10 +119,14 @@ public final class Balancer {
   /** Has the placer seat other leaders than those that are cold or full, where it can. */
   public static void spareColdAndFull(Host host, Placer placer) {
     for (NodeInfo node : host.directory().nodesOf(placer.cluster())) {
-      if (isWarmingUp(host, node.getId()) || Windows.isFull(host.directory(), node.getId())) {
+      if (isColdOrFull(host, node.getId())) {
         placer.spare(node.getId());
       }
     }
+  }
+
+  public static boolean isColdOrFull(Host host, int node) {
+    return isWarmingUp(host, node) || Windows.isFull(host.directory(), node);
   }
 
   private static long backForMs(Host host, int node) {

@@ -87,6 +87,7 @@ public final class HandoffQueue {
   private final Map<Priority, Gate> gates = new EnumMap<>(Priority.class);
   private final Map<PartitionId, Proposal> waiting = new HashMap<>();
   private Scheduler.@Nullable Timer tick;
+  private DiskReports sizes = DiskReports.NONE;
   private boolean isDueSoon;
   private long proposals;
 
@@ -122,6 +123,7 @@ public final class HandoffQueue {
 
   /** Call this when a round has surveyed and counted all partitions. See {@link LeadWindows}. */
   public void onSurveyed(Placer placer, double shareOfLeads) {
+    sizes = placer.reports();
     windows.forgetPurged();
     leadWindows.recount(placer, shareOfLeads);
   }
@@ -168,6 +170,11 @@ public final class HandoffQueue {
             .filter(it -> !directory.isUp(it.getNode()) && directory.isCut(leader, it.getNode()))
             .count();
     return 2 * lost < route.getLeg().getMembersCount();
+  }
+
+  /** Whether the node's leads should go before those of others, and many at a time. */
+  public boolean needsRelief(int node) {
+    return Windows.needsRelief(host.directory(), node);
   }
 
   public boolean isEmpty() {
@@ -228,7 +235,12 @@ public final class HandoffQueue {
 
   public void propose(Priority priority, Survey.Item item, Plan.Builder plan, Seats target) {
     Proposal proposal =
-        windows.prepare(proposals++, priority, item, plan.setTarget(target).build());
+        windows.prepare(
+            proposals++,
+            priority,
+            item,
+            sizes.size(item.id()).bytes(),
+            plan.setTarget(target).build());
     Lane lane = lane(priority);
     lane.proposed++;
     lane.proposedByLeader.incrementAndGet(item.route().getLeader());

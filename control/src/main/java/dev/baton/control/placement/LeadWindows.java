@@ -23,9 +23,10 @@ public final class LeadWindows {
   static final long CLIENTS_FOLLOW_MS = 100;
 
   /**
-   * One that takes longer waits for a laggard. It moves no clients yet, and other windows count it.
+   * One that takes longer waits for its giver or a laggard. It moves no clients yet, and other
+   * windows count it.
    */
-  private static final long LONGEST_HANDOFF_MS = 400;
+  private static final long LONGEST_HANDOFF_MS = 100;
 
   private static final double LONGEST_HOLD_MS = 2_000;
 

@@ -24,7 +24,7 @@ public final class Reservations {
   /** Choosing seats looks at every node, and these are all chosen in one turn of the loop. */
   private static final int MAX_NEW_IN_A_ROUND = 250;
 
-  /** How far above the mean a node's seats may go, to spare a full one. */
+  /** How far above the mean a node's seats may go, to spare one that copies may have filled. */
   private static final double MAX_EXCESS = 0.1;
 
   private final NodeDirectory directory;
@@ -59,7 +59,7 @@ public final class Reservations {
   /** The partition's members, reserved or not, or none if too few nodes can take it. */
   public List<Integer> take(Survey.Item item, Placer placer) {
     List<Integer> reserved = giveBack(item, placer);
-    return areStillFit(reserved, item, placer)
+    return areStillFit(reserved, item, placer) && reserved.stream().noneMatch(this::isLoopFull)
         ? reserved
         : roundFullNodes(placer.chooseForMove(item), item, placer);
   }
@@ -73,7 +73,10 @@ public final class Reservations {
         || chosen.stream().anyMatch(node -> Routes.names(item.route(), node))) {
       return chosen;
     }
-    double maxSeats = (1 + MAX_EXCESS) * placer.loads().meanSeats();
+    double maxSeats =
+        chosen.stream().anyMatch(this::isLoopFull)
+            ? Double.POSITIVE_INFINITY
+            : (1 + MAX_EXCESS) * placer.loads().meanSeats();
     List<Integer> others =
         placer.choose(
             chosen.size(),
@@ -84,6 +87,10 @@ public final class Reservations {
                     && (chosen.contains(node) || placer.seats(node) + 1 <= maxSeats)
                     && isFit(node, item, placer));
     return others.size() < chosen.size() || placer.spread().isCrowded(others) ? chosen : others;
+  }
+
+  private boolean isLoopFull(int node) {
+    return directory.usualRoom(node).isLoopFull();
   }
 
   private List<Integer> giveBack(Survey.Item item, Placer placer) {

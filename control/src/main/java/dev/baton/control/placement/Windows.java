@@ -5,6 +5,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Room;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import java.util.EnumMap;
@@ -57,6 +58,9 @@ final class Windows {
 
   private static final int COPIED_AT_ONCE = 16;
 
+  /** One read copies such a history, so its handoff takes longer than its copy. */
+  private static final long SMALL_BYTES = 1 << 20;
+
   /** A move may have more: this many, or this part of the partitions that a target is to lead. */
   private static final int HALF_MOVED = 32;
 
@@ -65,12 +69,7 @@ final class Windows {
   /** The percentage of its disk and link that a node needs spare to go beyond that. */
   private static final int ROOM_TO_RUN_AHEAD = 50;
 
-  /** With less of some resource spare, a node is full. The rest is for bursts. */
-  private static final int RESERVE = 15;
-
-  private static final int NEARLY_FULL = 2 * RESERVE;
-
-  private static final int CLEAR_GAP = 10;
+  private static final int NEARLY_FULL = 2 * Room.RESERVE;
 
   private record Flight(Priority priority, List<Window> windows) {}
 
@@ -87,9 +86,9 @@ final class Windows {
     this.leadWindows = leadWindows;
   }
 
-  Proposal prepare(long number, Priority priority, Survey.Item item, Plan plan) {
+  Proposal prepare(long number, Priority priority, Survey.Item item, long bytes, Plan plan) {
     Route next = Proposal.expected(item, plan);
-    return new Proposal(number, priority, item, plan, takersOf(next), windowsOf(next, true));
+    return new Proposal(number, priority, item, bytes, plan, takersOf(next), windowsOf(next, true));
   }
 
   /**
@@ -104,15 +103,11 @@ final class Windows {
       return null;
     }
     if (waitsForRoom) {
-      List<Integer> full =
-          proposal.takers().stream().filter(it -> isFullerThan(it, route.getLeader())).toList();
-      // No write waits for a minority of followers, which may take one partition at a time.
-      for (int node : full) {
-        if (!directory.isSlow(node) && used.containsKey(new Window(Kind.TAKING, node))) {
-          return new Window(Kind.ROOM, node);
-        }
-      }
-      List<Integer> tooFull = full.stream().filter(it -> !fits(percentToCome, it)).toList();
+      // No write waits for a minority of followers, so those may be full.
+      List<Integer> tooFull =
+          proposal.takers().stream()
+              .filter(it -> isFullerThan(it, route.getLeader()) && !fits(percentToCome, it))
+              .toList();
       if (tooFull.contains(proposal.nextLeader())
           || 2 * tooFull.size() >= proposal.plan().getTarget().getNodesCount()) {
         return new Window(Kind.ROOM, tooFull.getFirst());
@@ -120,8 +115,10 @@ final class Windows {
     }
     boolean mayCopy = !proposal.priority().waitsForCopies() || isCopying(route);
     Map<Window, Integer> own = usedBy.getOrDefault(proposal.priority(), Map.of());
+    Flight replaced = flights.get(proposal.item().id());
     for (Window window : proposal.windows()) {
-      if (!(mayCopy && window.kind() == Kind.COPYING)
+      if (!(replaced != null && route.hasPlanned() && replaced.windows().contains(window))
+          && !(mayCopy && window.kind() == Kind.COPYING)
           && own.containsKey(window)
           && used.getOrDefault(window, 0) >= size(window, proposal)) {
         return window;
@@ -198,17 +195,23 @@ final class Windows {
   }
 
   static boolean isFull(NodeDirectory directory, int node) {
-    return directory.usualRoom(node).least() < RESERVE;
+    return directory.usualRoom(node).isFull();
+  }
+
+  /** Whether the node's writes wait, and it has no room to catch up. */
+  static boolean needsRelief(NodeDirectory directory, int node) {
+    NodeState state = directory.nodeState(node);
+    return state != null && (state.getOverloaded() || Room.usualOf(state).isShort());
   }
 
   /** Where both are full, as on shared machines, the other windows let the work go on slowly. */
   private boolean isFullerThan(int taker, int giver) {
-    return (isFull(directory, taker) || directory.room(taker).least() < RESERVE)
+    return (isFull(directory, taker) || directory.room(taker).isFull())
         && directory.usualRoom(giver).least() >= NEARLY_FULL;
   }
 
   private boolean fits(int percentToCome, int node) {
-    return percentToCome < RESERVE && percentToCome < directory.usualRoom(node).least();
+    return percentToCome < Room.RESERVE && percentToCome < directory.usualRoom(node).least();
   }
 
   private static boolean changesLeader(Proposal proposal) {
@@ -271,44 +274,37 @@ final class Windows {
   private int size(Window window, Proposal proposal) {
     int size =
         switch (window.kind()) {
-          case SENDING -> SENT_AT_ONCE;
+          // One that is short takes long over each, and each that ends gives it room.
+          case SENDING -> needsRelief(directory, window.node()) ? ALL_AT_ONCE : SENT_AT_ONCE;
           case TAKING -> TAKEN_AT_ONCE;
           case ALL ->
               Math.max(ALL_AT_ONCE, ALL_FOR_EACH_NODE * directory.nodesOf(host.cluster()).size());
           case COPYING ->
               proposal.priority() == Priority.MOVE
                   ? halfMoved(proposal, window.node())
-                  : COPIED_AT_ONCE;
+                  : proposal.bytes() < SMALL_BYTES ? ALL_AT_ONCE : COPIED_AT_ONCE;
           case LEADING, ROOM -> throw new IllegalArgumentException(window + " counts no flights");
         };
     return host.scheduler().scale().ofPartitions(size);
   }
 
   /**
-   * A history can take hours to copy, and the source's loops are relieved only as its leaders go.
-   * But both sides store all that is written to a partition that is half moved, so leaders go far
-   * ahead of the copy only where disks and links have room for that, or the source needs it.
+   * A history can take hours to copy, and a source is relieved only as its leaders go. But a
+   * partition that is half moved depends on both clusters, so leaders go far ahead of the copy only
+   * where the target has room to catch up, or the source needs it.
    */
   private int halfMoved(Proposal proposal, int node) {
     Room room = directory.usualRoom(node);
     Room source = directory.usualRoom(proposal.item().route().getLeader());
     // A target's copies take whatever is spare, and yield it to the leaders that it is given.
-    boolean isRelief = Math.min(source.loop(), source.link()) < NEARLY_FULL;
-    boolean hasRoom =
-        proposal.plan().getTarget().getNodesList().contains(node)
-            ? !proposal.plan().getCopyFirst()
-                && (isRelief || Math.min(room.disk(), room.link()) >= ROOM_TO_RUN_AHEAD)
-            : room.disk() >= NEARLY_FULL || !isShortOfDiskAlone(room);
-    if (hasRoom) {
+    boolean runsAhead =
+        source.least() < NEARLY_FULL || Math.min(room.disk(), room.link()) >= ROOM_TO_RUN_AHEAD;
+    if (!proposal.plan().getTarget().getNodesList().contains(node)
+        || (runsAhead && !proposal.plan().getCopyFirst())) {
       return Integer.MAX_VALUE;
     }
     double share = leadWindows.share() * host.scheduler().scale().partitions();
     return Math.max(HALF_MOVED, (int) (PART_HALF_MOVED * share));
-  }
-
-  /** A lead that goes relieves a source's loop and link, but its disk only at the release. */
-  private static boolean isShortOfDiskAlone(Room room) {
-    return room.disk() + CLEAR_GAP <= Math.min(room.loop(), room.link());
   }
 
   private void enter(PartitionId id, Priority priority, List<Window> windows) {

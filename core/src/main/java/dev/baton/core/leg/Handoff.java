@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * a first leg names a node that is down. The next leader renews the leg with them.
  *
  * <p>The next members run laps. Each lap ends when all of them have stored what had committed at
- * its start. A short lap shows that little is left to travel with the seal. A slow minority is not
- * waited for, just as one that is down is not. The release still waits for every member.
+ * its start. A short lap shows that little is left to travel with the seal. A slow or full minority
+ * is not waited for, just as one that is down is not. The release still waits for every member.
  */
 final class Handoff {
   private static final long SHORT_LAP_MS = 100;
@@ -301,6 +301,7 @@ final class Handoff {
 
   private boolean isSlow(Member laggard) {
     return host.directory().isSlow(laggard.getNode())
+        || host.directory().usualRoom(laggard.getNode()).isLoopFull()
         || host.scheduler().nowMs() - firstLapStartMs > MINORITY_WAIT_MS;
   }
 

@@ -4,6 +4,7 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -44,16 +45,21 @@ class HandoffQueueStoriesTest extends MaintenanceStories {
   }
 
   @Test
-  void leadersStopRunningAheadOfTheCopyWhereDisksAreShort() {
+  void leadersStopRunningAheadOfTheCopyWhereTheTargetsDisksAreShort() {
     start(3, 3, 90);
     scenario.clients().partitions().forEach(it -> scenario.write(it, 1));
     writeSteadily(new Producer(scenario.clients(), partition));
-    realm.cluster(OLD).forEach(it -> it.drive().slowDownEvenly(300));
-    scenario.runFor(3_000);
-
-    var slowly = new MoveRequest(OLD, NEW, List.of(), 0, 1);
+    var slowly =
+        new MoveRequest(
+            OLD, NEW, List.of(), List.of(), 0, 1, 0, false, false, List.of(Operator.Risk.HEALTH));
     scenario.order("start move", (operator, done) -> operator.startMove(slowly, done));
-    scenario.runFor(8_000);
+    awaitOpenOn(NEW);
+    scenario.order("pause", Operator::pauseMove);
+    realm.cluster(NEW).forEach(it -> it.drive().slowDownEvenly(300));
+    scenario.runFor(5_000);
+
+    scenario.order("resume", Operator::resumeMove);
+    scenario.runFor(20_000);
 
     assertThat(count(Route::getUnreleased)).isBetween(10L, 32L);
     realm.heal();

@@ -60,10 +60,16 @@ public final class DataCenter implements Hardware {
           nodes.get(i),
           specs.sharedHosts() && i >= sources && i < 2 * sources
               ? hostOf(nodes.get(i - sources))
-              : new Host(timeline, name, specs, specs.oneCpu() ? oneCpu : newCores(name), specs.oneDisk() ? oneDisk : newDisk(name)));
+              : new Host(
+                  timeline,
+                  name,
+                  specs,
+                  specs.oneCpu() ? oneCpu : newCores(name),
+                  specs.oneDisk() ? oneDisk : newDisk(name)));
     }
     for (int i = 0; i < specs.clientHosts(); i++) {
-      clientHosts.add(new Host(timeline, "client" + i, specs, newCores("client" + i), newDisk("client")));
+      clientHosts.add(
+          new Host(timeline, "client" + i, specs, newCores("client" + i), newDisk("client")));
     }
     toNew = new Bottleneck(timeline, new Meter("link", "to new"), specs.linkRoundTripMicros());
     toOld = new Bottleneck(timeline, new Meter("link", "to old"), specs.linkRoundTripMicros());

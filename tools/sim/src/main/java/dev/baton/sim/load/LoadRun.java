@@ -156,7 +156,8 @@ final class LoadRun {
   private void startMove(boolean back) {
     boolean hold = options.hold || options.back;
     var request =
-        new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, options.copyFirst, hold, List.of());
+        new MoveRequest(
+            OLD, NEW, List.of(), List.of(), 0, 0, 0, options.copyFirst, hold, List.of());
     Consumer<Reply> done =
         reply -> {
           disturbances.note(
