@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 
@@ -28,12 +29,15 @@ final class ClientParts implements Parts {
   private final KafkaRelay relay;
   private final Outlook outlook;
   private final TopicDeletions deletions;
-  private final ClientSource source;
+
   private final Fences fences;
   private final ClientEnvoy envoy;
   private final Adopter adopter;
   private CompletableFuture<List<String>> listing = CompletableFuture.completedFuture(List.of());
   private List<String> listed = List.of();
+
+  /** A relayed change has Baton's rights on Kafka, so this node must have checked the client's. */
+  private volatile Optional<String> unfitLogins = Optional.of("this node has just connected");
 
   ClientParts(
       Broker broker, Adopter adopter, KafkaCluster kafka, OwnListeners listeners, Executor loop) {
@@ -43,8 +47,7 @@ final class ClientParts implements Parts {
     relay = new KafkaRelay(kafka);
     outlook = new Outlook(broker, adopter, kafka, survey, _ -> Optional.empty(), listeners, loop);
     adopter.attach(outlook);
-    source = new ClientSource(broker, kafka, loop);
-    adopter.attach(source);
+    adopter.attach(new ClientSource(broker, kafka, loop));
     deletions = new TopicDeletions(broker, adopter, kafka, loop);
     fences = new Fences(broker, adopter, kafka, loop);
     envoy = new ClientEnvoy(broker, adopter, kafka, outlook, fences.writers(), fences.groups());
@@ -63,12 +66,13 @@ final class ClientParts implements Parts {
 
   @Override
   public void addNotes(KafkaNotes.Builder notes) {
-    outlook.unfitLogins().ifPresent(notes::setLogins);
+    unfitLogins = outlook.unfitLogins();
+    unfitLogins.ifPresent(notes::setLogins);
     fences.groupTrouble().ifPresent(notes::setGroups);
     if (adopter.isEnvoy()) {
       notes.addAllGroupsWithMembers(groupsWithMembers());
     }
-    source.tooFast().ifPresent(notes::setTooFast);
+
     envoy.addNotes(notes);
   }
 
@@ -83,6 +87,10 @@ final class ClientParts implements Parts {
 
   @Override
   public CompletableFuture<ApiMessage> relay(ApiMessage request, short version, Sender sender) {
+    Optional<String> unfit = unfitLogins;
+    if (unfit.isPresent()) {
+      return CompletableFuture.failedFuture(new KafkaException(unfit.get()));
+    }
     return request instanceof DeleteTopicsRequestData
         ? deletions.onBothSides(() -> relay.send(request, version, sender), sender)
         : relay.send(request, version, sender);

@@ -10,6 +10,7 @@ import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,8 +62,9 @@ final class CatalogCopier {
       var _ = lag.differences(lastCopied);
       KafkaView view = latest.get();
       lastCopied = view;
-      List<Change> changes = lag.differences(view).orElse(List.of());
-      isUpToDate = changes.isEmpty();
+      Optional<List<Change>> found = lag.differences(view);
+      List<Change> changes = found.orElse(List.of());
+      isUpToDate = found.map(List::isEmpty).orElse(isUpToDate);
       hasCopied = hasCopied || lag.hasAllOf(view);
       if (!changes.isEmpty()) {
         make(changes, view.offsetOnceCopied());

@@ -79,11 +79,16 @@ record CatalogDifferences(
     return view.offset() >= catalog.adoptedKafka().getMetadataOffset();
   }
 
+  /** The same, but also for a poll that has been outdated only by being copied. */
+  static boolean mayAgree(KafkaView view, Catalog catalog) {
+    return view.offsetOnceCopied() >= catalog.adoptedKafka().getMetadataOffset();
+  }
+
   /**
    * Those that can be made side by side. Topics wait for the defaults, which set their retention.
    */
   List<Change> next() {
-    if (!areKnown(view, catalog) || catalog.adoptedKafka().getRetired()) {
+    if (!mayAgree(view, catalog) || catalog.adoptedKafka().getRetired()) {
       return List.of();
     }
     Stream<Change> others =

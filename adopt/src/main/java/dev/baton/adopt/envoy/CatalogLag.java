@@ -83,7 +83,7 @@ final class CatalogLag {
 
   /** Nothing if the catalog may have more of Kafka's metadata than the view. */
   Optional<List<Change>> differences(KafkaView view) {
-    if (!CatalogDifferences.areKnown(view, catalog)) {
+    if (!CatalogDifferences.mayAgree(view, catalog)) {
       return Optional.empty();
     }
     ServerConfigs given = configs.current(view);
@@ -107,7 +107,8 @@ final class CatalogLag {
         copiedTo.put(kind, view.offset());
       }
     }
-    return Optional.of(changes);
+    return Optional.of(changes)
+        .filter(it -> it.isEmpty() || CatalogDifferences.areKnown(view, catalog));
   }
 
   /** Kafka keeps the parts of its image that a record leaves alone, so most compare at once. */

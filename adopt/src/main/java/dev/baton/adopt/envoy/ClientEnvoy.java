@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.agrona.collections.Int2IntCounterMap;
 import org.apache.kafka.common.Uuid;
 
 /**
@@ -54,12 +53,9 @@ public final class ClientEnvoy {
   private final CatalogCopier copier;
   private final Set<PartitionId> underWay = new HashSet<>();
 
-  /** By leader, the copies that the last sweep found behind, and those started since. */
-  private Int2IntCounterMap copies = new Int2IntCounterMap(0);
-
-  private Sweep sweep = new Sweep(List.of());
+  private Sweep sweep = new Sweep(List.of(), -1);
   private Sweep lastSweep = sweep;
-  private boolean hasSwept;
+
   private double cutsAllowed;
   private long notedVersion = -1;
   private Optional<String> groupsObstacle = Optional.empty();
@@ -68,12 +64,13 @@ public final class ClientEnvoy {
   /** One look at every topic, and what it has found. */
   private static final class Sweep {
     final Iterator<Topic> topics;
-    final Int2IntCounterMap copies = new Int2IntCounterMap(0);
+    final long moveId;
     final SortedMap<String, String> obstacles = new TreeMap<>();
     Optional<String> lostOnKafka = Optional.empty();
     boolean isAllOnKafka = true;
 
-    Sweep(List<Topic> topics) {
+    Sweep(List<Topic> topics, long moveId) {
+      this.moveId = moveId;
       this.topics = topics.iterator();
     }
 
@@ -133,8 +130,8 @@ public final class ClientEnvoy {
     tellPolls();
     if (!isInCharge()) {
       copier.standDown();
-      sweep = new Sweep(List.of());
-      hasSwept = false;
+      sweep = new Sweep(List.of(), -1);
+
       return;
     }
     copier.copy();
@@ -160,6 +157,9 @@ public final class ClientEnvoy {
       var names = new HashMap<Uuid, String>();
       kafkasTopics().forEach(it -> names.put(TopicIds.of(catalog, it), it.getName()));
       kafka.noteCopied(new Polled.Copied(catalog.adoptedKafka().getMetadataOffset(), names));
+      if (isInCharge() && !CatalogDifferences.areKnown(kafka.view(), catalog)) {
+        var _ = kafka.freshView();
+      }
     }
   }
 
@@ -168,9 +168,9 @@ public final class ClientEnvoy {
   }
 
   private void endSweep() {
-    if (hasSwept) {
+    if (sweep.moveId == adopter.move().getId()) {
       lastSweep = sweep;
-      copies = sweep.copies;
+
       // A later topic of that name must not be born closed.
       for (String name : broker.catalog().adoptedKafka().getAclRecord().getClosedTopicsList()) {
         if (broker.catalog().topic(name) == null) {
@@ -179,8 +179,8 @@ public final class ClientEnvoy {
       }
       groupsObstacle = steerGroups(adopter.move());
     }
-    hasSwept = true;
-    sweep = new Sweep(kafkasTopics());
+
+    sweep = new Sweep(kafkasTopics(), adopter.move().getId());
   }
 
   private void steer(Topic topic, FrontSteps steps) {
@@ -193,7 +193,7 @@ public final class ClientEnvoy {
       followDeletion(topic, steps);
       return;
     }
-    steps.copying().forEach(it -> sweep.copies.incrementAndGet(it.getLeader()));
+
     steps.unstarted().forEach(this::startCopy);
     // Baton would not honour the topic's configs, so its writers may as well go on.
     Optional<String> objection =
@@ -228,22 +228,19 @@ public final class ClientEnvoy {
       sweep.lostOnKafka = Optional.of(topic.getName());
     } else {
       steps.routes().stream()
-          .filter(it -> !it.getUpstream().getDiscarded())
+          .filter(Adoptions::canDiscard)
           .forEach(it -> send(it, UpstreamChange.newBuilder().setDiscard("Kafka has deleted it")));
     }
   }
 
   /** Baton then serves the partition, so it must know Kafka's ACLs, and enforce them. */
   private void startCopy(Route route) {
-    if (copier.hasCopied()
-        && outlook.objectionToCluster().isEmpty()
-        && copies.get(route.getLeader()) < Adoptions.COPIES_PER_LEADER
-        && send(
-            route,
-            UpstreamChange.newBuilder()
-                .setWish(Upstream.Wish.newBuilder().setMoveId(route.getMoveId())))) {
-      copies.incrementAndGet(route.getLeader());
-      sweep.copies.incrementAndGet(route.getLeader());
+    if (copier.hasCopied() && outlook.objectionToCluster().isEmpty()) {
+      var _ =
+          send(
+              route,
+              UpstreamChange.newBuilder()
+                  .setWish(Upstream.Wish.newBuilder().setMoveId(route.getMoveId())));
     }
   }
 

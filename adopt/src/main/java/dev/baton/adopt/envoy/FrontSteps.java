@@ -4,7 +4,6 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
-import dev.baton.core.proto.Upstream.Phase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,17 +28,6 @@ record FrontSteps(List<Route> routes) {
   /** Those whose copy has yet to be started, by its first wish. */
   Stream<Route> unstarted() {
     return routes.stream().filter(it -> it.hasUpstream() && !it.getUpstream().hasWish());
-  }
-
-  /** Those that are copying history. One that waits for an operator takes no room. */
-  Stream<Route> copying() {
-    return routes.stream()
-        .filter(
-            it ->
-                it.getUpstream().hasWish()
-                    && it.getUpstream().getPhase() == Phase.SHADOWING
-                    && !it.getUpstream().getCaughtUp()
-                    && it.getUpstream().getFault().isEmpty());
   }
 
   /** Those that the move wants cut, and that have not been told that they may be. */

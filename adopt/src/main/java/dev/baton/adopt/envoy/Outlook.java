@@ -292,6 +292,9 @@ public final class Outlook implements Adopter.KafkaSide {
   public Optional<String> unfitLogins() {
     KafkaView view = kafka.view();
     AdoptedKafka adopted = broker.catalog().adoptedKafka();
+    if (isAsClient() && view.polled().isEmpty()) {
+      return Optional.of("it has not read Kafka's ACLs");
+    }
     ServerConfigs given = adopted.getRetired() ? ServerConfigs.UNKNOWN : configs.current(view);
     return given.isKnown() ? objections(view, given).toOwnSettings().findFirst() : Optional.empty();
   }

@@ -2,6 +2,7 @@ package dev.baton.adopt.fence;
 
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaRelay;
+import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupFence;
@@ -42,6 +43,11 @@ public final class Fences implements AutoCloseable {
             broker.scheduler(),
             new SplittableRandom());
     groups = new GroupOrders(new Realm(), broker.scheduler()::nowMs);
+  }
+
+  /** Baton's own on Kafka, if the settings show it. A fence must spare that. */
+  public static Optional<String> principalOf(KafkaSettings settings) {
+    return LinkedAcls.principalOf(settings.forBrokers());
   }
 
   public WriterFence writers() {

@@ -55,14 +55,14 @@ final class Appends {
   private final Scheduler scheduler;
   private final KafkaLeaders leaders;
   private final KafkaLink link;
-  private final BatchRates rates;
+
   private final SharedRequests<Append, Appended> requests;
 
-  Appends(Scheduler scheduler, KafkaLeaders leaders, KafkaLink link, BatchRates rates) {
+  Appends(Scheduler scheduler, KafkaLeaders leaders, KafkaLink link) {
     this.scheduler = scheduler;
     this.leaders = leaders;
     this.link = link;
-    this.rates = rates;
+
     requests =
         new SharedRequests<>(
             scheduler,
@@ -84,16 +84,7 @@ final class Appends {
         .iterator()
         .next()
         .setPartitionLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH);
-    var append = new Append(partition, records, scheduler.nowMs());
-    requests.ask(
-        partition.leader(),
-        append,
-        appended -> {
-          if (appended instanceof Stored) {
-            rates.onAppended(scheduler.nowMs() - append.askedAtMs());
-          }
-          done.accept(appended);
-        });
+    requests.ask(partition.leader(), new Append(partition, records, scheduler.nowMs()), done);
   }
 
   private void sendInTime(

@@ -10,7 +10,6 @@ import dev.baton.core.api.SourceKafka;
 import dev.baton.core.api.SourceKafka.Appended;
 import dev.baton.core.api.SourceKafka.Measured;
 import dev.baton.core.model.PartitionId;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,23 +21,18 @@ public final class ClientSource implements SourceKafka {
   private final Reads reads;
   private final Appends appends;
   private final LogComparisons comparisons;
-  private final BatchRates rates;
+
   private final long quietMs;
 
   /** Call it on the protocol loop, which {@code loop} runs tasks on. */
   public ClientSource(Broker broker, KafkaCluster kafka, Executor loop) {
-    rates = new BatchRates(broker.scheduler()::nowMs);
+
     leaders = new KafkaLeaders(broker, kafka, loop);
     bounds = new LogBounds(broker.scheduler(), leaders, kafka.newLink("bounds"));
-    reads = new Reads(broker.scheduler(), leaders, bounds, rates, kafka::newLink);
-    appends = new Appends(broker.scheduler(), leaders, kafka.newLink("producer"), rates);
+    reads = new Reads(broker.scheduler(), leaders, bounds, kafka::newLink);
+    appends = new Appends(broker.scheduler(), leaders, kafka.newLink("producer"));
     comparisons = new LogComparisons(broker, kafka, loop);
     quietMs = kafka.settings().quietMs();
-  }
-
-  /** Of the partitions that this node leads, one that could not be written back in time. */
-  public Optional<String> tooFast() {
-    return rates.tooFast();
   }
 
   @Override

@@ -88,7 +88,7 @@ final class Reads {
   private final Scheduler scheduler;
   private final KafkaLeaders leaders;
   private final LogBounds bounds;
-  private final BatchRates rates;
+
   private final Map<Lane, SharedRequests<Read, Fetched>> lanes = new EnumMap<>(Lane.class);
   private final Map<PartitionId, Read> idle = new HashMap<>();
 
@@ -102,9 +102,8 @@ final class Reads {
       Scheduler scheduler,
       KafkaLeaders leaders,
       LogBounds bounds,
-      BatchRates rates,
       Function<String, KafkaLink> newLink) {
-    this.rates = rates;
+
     this.scheduler = scheduler;
     this.leaders = leaders;
     this.bounds = bounds;
@@ -162,9 +161,7 @@ final class Reads {
           got.batches().isEmpty()
               ? read.offset
               : got.batches().getLast().getBaseOffset() + got.batches().getLast().getCount();
-      if (!behind.remove(read.id) && !got.batches().isEmpty() && isNearlyLevel(got)) {
-        rates.onRead(read.partition.name(), got.batches().size());
-      }
+      behind.remove(read.id);
       if (read.offset < got.highWatermark()) {
         busy.putLast(read.id, scheduler.nowMs());
       }

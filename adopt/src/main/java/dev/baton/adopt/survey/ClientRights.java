@@ -10,10 +10,12 @@ import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
+import dev.baton.core.model.AdoptedProperties;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -35,15 +37,13 @@ import org.apache.kafka.common.utils.internals.SecurityUtils;
  * Asks Kafka what Baton's user may do, where Baton is only its client. Kafka's lists leave out what
  * the user may not see, so it also asks about a topic and a group that do not exist.
  */
-final class ClientRights {
+record ClientRights(Optional<String> principal) {
   private static final String NOTHING = "baton-checks-its-rights";
-  private static final String ALLOW = "kafka-acls.sh --add --allow-principal User:NAME";
+
   private static final List<AclOperation> ON_TOPICS = List.of(READ, WRITE, DESCRIBE_CONFIGS);
 
-  private ClientRights() {}
-
   /** The result never fails. */
-  static CompletableFuture<List<Check>> check(KafkaLink link, KafkaView view) {
+  CompletableFuture<List<Check>> check(KafkaLink link, KafkaView view) {
     Node broker =
         Objects.requireNonNull(view.broker(view.polled().orElseThrow().informant())).node();
     var cluster =
@@ -85,7 +85,7 @@ final class ClientRights {
                             .formatted(broker.id(), Answers.why(failure)))));
   }
 
-  private static List<Check> checks(KafkaView view, int onCluster, Stream<String> others) {
+  private List<Check> checks(KafkaView view, int onCluster, Stream<String> others) {
     Stream<String> ofCluster =
         Objections.when(
             !allows(onCluster, DESCRIBE), lacks(List.of(DESCRIBE), "the cluster", "--cluster"));
@@ -101,11 +101,16 @@ final class ClientRights {
             "fence",
             Result.WARNING,
             Stream.concat(
-                Objections.when(!hasAcls, "Kafka has no authorizer, " + unfenced),
+                Objections.when(
+                    !hasAcls || principal.isEmpty(),
+                    hasAcls
+                        ? "Kafka does not say under which name it knows Baton, %s, or add the line %s=User:NAME to the file"
+                            .formatted(unfenced, AdoptedProperties.PRINCIPAL)
+                        : "Kafka has no authorizer, " + unfenced),
                 Objections.when(
                     hasAcls && !allows(onCluster, ALTER),
                     "Baton's user lacks Alter on the cluster, %s, or run %s --cluster --operation Alter"
-                        .formatted(unfenced, ALLOW))),
+                        .formatted(unfenced, allow()))),
             "ACLs can shut other producers out, but for Kafka's super users"),
         Check.of(
             "brokers' configs",
@@ -117,7 +122,7 @@ final class ClientRights {
             "Baton can read Kafka's defaults and quotas"));
   }
 
-  private static Stream<String> onTopics(MetadataResponseData all, AbstractResponse ofNothing) {
+  private Stream<String> onTopics(MetadataResponseData all, AbstractResponse ofNothing) {
     if (ofNothing.errorCounts().containsKey(Errors.TOPIC_AUTHORIZATION_FAILED)) {
       return Stream.of(
           lacks(ON_TOPICS, "all topics, so some may be hidden from it", "--topic '*'"));
@@ -143,7 +148,7 @@ final class ClientRights {
                     + ", and delete any ACL that denies it");
   }
 
-  private static Stream<String> onGroups(AbstractResponse ofNothing) {
+  private Stream<String> onGroups(AbstractResponse ofNothing) {
     return Objections.when(
         ofNothing.errorCounts().containsKey(Errors.GROUP_AUTHORIZATION_FAILED),
         lacks(List.of(READ), "all groups", "--group '*'"));
@@ -153,10 +158,14 @@ final class ClientRights {
     return (granted & (1 << operation.code())) != 0;
   }
 
-  private static String lacks(Collection<AclOperation> operations, String what, String option) {
+  private String allow() {
+    return "kafka-acls.sh --add --allow-principal '%s'".formatted(principal.orElse("User:NAME"));
+  }
+
+  private String lacks(Collection<AclOperation> operations, String what, String option) {
     List<String> names = operations.stream().map(SecurityUtils::operationName).toList();
     return "Baton's user lacks %s on %s; run %s %s --operation %s"
         .formatted(
-            String.join(", ", names), what, ALLOW, option, String.join(" --operation ", names));
+            String.join(", ", names), what, allow(), option, String.join(" --operation ", names));
   }
 }

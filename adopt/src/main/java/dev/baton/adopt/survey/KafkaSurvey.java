@@ -194,7 +194,7 @@ public final class KafkaSurvey implements AutoCloseable {
     var writers = writers(view.liveBrokers(), taken);
     var formats = oldFormats.among(taken, view);
     var sizes = sizes(view.liveBrokers());
-    var rights = ClientRights.check(toBrokers, view);
+    var rights = new ClientRights(Fences.principalOf(settings)).check(toBrokers, view);
     return CompletableFuture.allOf(transactions, groups, writers, formats, sizes, rights)
         .thenApply(
             _ -> {

@@ -51,14 +51,9 @@ class FrontStepsTest {
   }
 
   @Test
-  void aCopyThatWaitsForAnOperatorLeavesRoomForOthers() {
-    first.setCaughtUp(false).clearWish();
-    second.setCaughtUp(false);
+  void aCopyIsStartedOnlyOnce() {
+    first.clearWish();
     assertThat(steps().unstarted()).hasSize(1);
-    assertThat(steps().copying()).hasSize(1);
-
-    second.setFault("a batch is too large");
-    assertThat(steps().copying()).isEmpty();
   }
 
   private static Upstream.Builder fronted() {

@@ -10,7 +10,6 @@ import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
-import dev.baton.core.proto.Upstream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,12 +69,6 @@ public final class FreshCopies {
         : ("Baton keeps records that Kafka may lack. To give them up and copy the topic afresh, run"
                 + " 'baton move start --from %s --to kafka --topics %s'")
             .formatted(item.route().getLeg().getCluster(), item.topic().getName());
-  }
-
-  static boolean canDiscard(Route route) {
-    Upstream upstream = route.getUpstream();
-    return upstream.getPhase() == Upstream.Phase.SHADOWING
-        || (Adoptions.isGivenUp(upstream) && !upstream.getDiscarded());
   }
 
   static State stateOf(List<Survey.Item> partitions) {

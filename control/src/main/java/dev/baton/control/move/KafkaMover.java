@@ -19,6 +19,9 @@ import org.agrona.collections.Int2IntCounterMap;
  */
 public final class KafkaMover {
 
+  /** A whole wave's copies at once would leave neither side room for its first cuts. */
+  private static final int COPIES_PER_LEADER = 16;
+
   private final Host host;
   private final CatalogCopy catalog;
   private final PlacementClient placementClient;
@@ -75,7 +78,7 @@ public final class KafkaMover {
                   RecoveryJumps.hasFewUntimed(catalog.content())));
     } else if (catalog.adoptedKafka().getRetired() && KafkaMove.isReleased(route)) {
       change.getDetachBuilder().setEpoch(route.getLeaderEpoch());
-    } else if (topic == FreshCopies.State.STARTS_AFRESH && FreshCopies.canDiscard(route)) {
+    } else if (topic == FreshCopies.State.STARTS_AFRESH && Adoptions.canDiscard(route)) {
       change.setDiscard("another partition of its topic must be copied afresh");
     } else if (scope.move().getWithKafka()) {
       new KafkaMove(scope.move())
@@ -112,7 +115,7 @@ public final class KafkaMover {
       lookAgain.run();
       return false;
     }
-    return copies.incrementAndGet(leader) <= Adoptions.COPIES_PER_LEADER;
+    return copies.incrementAndGet(leader) <= COPIES_PER_LEADER;
   }
 
   private boolean takeTurn(Survey.Item item, Move move) {

@@ -86,21 +86,7 @@ record KafkaPreflight(
     }
     return Adoptions.takesGroups(move)
         ? Stream.of(review.toRelease())
-        : Stream.concat(review.toCuts(scope::isToTake), Stream.of(pace()));
-  }
-
-  private Check pace() {
-    return Check.of(
-        "write-back",
-        Result.WARNING,
-        counts.values().stream()
-            .map(it -> it.getKafka().getTooFast())
-            .filter(it -> !it.isEmpty())
-            .map(
-                it ->
-                    it
-                        + ". Baton writes back one at a time, so consumers on Kafka would fall behind; raise its producers' linger.ms"),
-        "no partition is known to get batches faster than Baton could write them back");
+        : review.toCuts(scope::isToTake);
   }
 
   private static Findings only(Check check) {

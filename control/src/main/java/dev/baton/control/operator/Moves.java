@@ -93,6 +93,13 @@ final class Moves {
             done.accept(ONLY_WHOLE);
             return;
           }
+          if (isFronting() && current.getBack() && isKafka(current.getTo())) {
+            done.accept(
+                Replies.refused(
+                    "this release would end every group on Baton, and give it to Kafka; to leave Baton so, first run baton move start --from %s --to kafka"
+                        .formatted(current.getFrom())));
+            return;
+          }
           if (!current.getHold()) {
             reaffirm(current, done);
             return;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.baton.control.move.MoveScope.Phase;
 import dev.baton.control.placement.Survey;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
@@ -107,11 +108,11 @@ class KafkaMoveTest {
     route.getUpstreamBuilder().setPhase(Upstream.Phase.BROKEN);
     move.setState(Move.State.CANCELLED).setId(4);
     tell(true);
-    assertThat(FreshCopies.canDiscard(route.build())).isFalse();
+    assertThat(Adoptions.canDiscard(route.build())).isFalse();
 
     move.setState(Move.State.RUNNING).setFrom("new").setTo("kafka").setId(5).setFirstId(5);
     tell(true);
-    assertThat(FreshCopies.canDiscard(route.build())).isTrue();
+    assertThat(Adoptions.canDiscard(route.build())).isTrue();
   }
 
   private FreshCopies.State stateBeside(Upstream.Builder other) {

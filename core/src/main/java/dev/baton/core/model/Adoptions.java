@@ -27,9 +27,6 @@ public final class Adoptions {
   /** The upper half of the producer ids of cluster number 0 begins here. */
   public static final long FIRST_PRODUCER_ID = 1L << 51;
 
-  /** A whole wave's copies at once would leave neither side room for its first cuts. */
-  public static final int COPIES_PER_LEADER = 16;
-
   private static final int DEFAULT_CUTS_PER_SECOND = 50;
 
   private Adoptions() {}
@@ -190,6 +187,12 @@ public final class Adoptions {
   public static boolean isGivenUp(UpstreamOrBuilder upstream) {
     return upstream.getPhase() == Upstream.Phase.BROKEN
         && (upstream.getDiscarded() || !upstream.getWish().getOnBaton());
+  }
+
+  public static boolean canDiscard(Route route) {
+    Upstream upstream = route.getUpstream();
+    return upstream.getPhase() == Upstream.Phase.SHADOWING
+        || (isGivenUp(upstream) && !upstream.getDiscarded());
   }
 
   /** A recovery leaps past Kafka's offsets, so its copy cannot follow Kafka any more. */
