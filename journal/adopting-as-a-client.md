@@ -40,17 +40,19 @@ When its own term ends, it passes the numbered batches to the next leader, as an
 **4. The fence precedes the cut.** A batch is **direct** if its producer id is not one that Baton gave out. The route says whether the copy has been **quiet**, with no direct batch for a while.
 Once a whole topic is, the mover has others' rights to write it removed, and then wishes for the cut. `Adopt` needs that wish, a quiet copy and no open transaction.
 
-**5. Kafka is read until the release.** Any batch there that Baton does not have at that offset logs `Diverge`, which ends the way back. If it is direct, Baton lacks acknowledged records, and the route says so.
+**5. Kafka is read until the release.** Any batch there that was not written back to that offset logs `Diverge`, which ends the way back. If it is direct, Baton lacks acknowledged records, and the route says so.
 
-**6. Writing back keeps offsets.** One batch goes at a time, under its own producer id and sequence, and the next only once Kafka has given it the offset that it has in Baton.
-Batches without an id get the one in `Adopt`, and a sequence that counts their records since, so every leader numbers them alike.
-After any doubt, and in each new term, the leader first reads Kafka to its end.
+**6. Writing back keeps offsets.** All batches that have come during one round trip are merged into one, under the producer id in `Adopt`. Its sequence is its distance from the cut, so every leader numbers it alike,
+and Kafka itself refuses it anywhere else. Kafka takes any sequence from a new producer, so the next goes only once Kafka has given this one its offset.
 
-1. Leader A writes back the batch at offset 100, and dies before the answer.
-2. Leader B finds that Kafka ends at 100, and sends it too. Kafka stores one of the two, as their id and sequence are the same.
-3. With two in flight, the batch for 101 could pass a failed one of another producer, and get offset 100.
+1. Leader A writes back offsets 100 to 104, and dies before the answer.
+2. Leader B finds that Kafka ends at 100, and sends 100 to 109. Kafka stores whichever comes first, and refuses the other.
+3. After a refusal, B reads Kafka to its end and goes on from there.
 
-**7. Only what was read from Kafka counts as written back.** That position is logged about once a second. Retention, compaction and `DeleteRecords` stay behind it, and `Return` needs it at Baton's end.
+Kafka has then not seen the real producers' sequences go on. So after a return they are forwarded under ids that it does not know, with the number of returns in the high bits (`ForwardedIds`).
+A batch that reaches Kafka under an id from before the return was never acknowledged, and its retry may be stored. The copy leaves its offsets unused. Kafka has it twice, which the report shows.
+
+**7. Only what was read from Kafka counts as written back.** That position is logged every 5 s. Retention, compaction and `DeleteRecords` stay behind it, and `Return` needs it at Baton's end.
 Retention gives way when a disk needs the room, and the way back is then lost.
 
 **8. Leader epochs are Baton's own.** An imported batch gets the epoch of the leader that imports it. Kafka's epoch of the last batch goes with each fetch, so an unclean election there stops the copy.
@@ -64,7 +66,33 @@ The rivals were reasoned about, and not built.
 | Question | Choice | Rival, and why not |
 |---|---|---|
 | Who judges sequences while fronted? | The copy's table, before Kafka | Kafka alone: see rule 2. It also knows only five batches, and a client can have five at each of Baton's nodes |
-| Whose id does a batch have on its way back? | Its producer's | One id for all, with the offset as the sequence, would make Kafka itself keep the order. But Kafka would then refuse each producer's next batch after a return |
 | When is `Return` logged? | Once Kafka has all | Logging it first closes writes for as long as Kafka is down, with no way to give up |
 | How is writing back confirmed? | By reading Kafka | Trusting its answers saves that traffic, but a new leader must read anyway, and so must the search for direct writes |
 | How are direct batches told from forwarded ones? | By their producer ids | By the offsets in Kafka's answers, which a new leader does not have |
+
+## What failed: one batch for each round trip
+
+The first version wrote each batch back by itself, under its own producer's id, so that Kafka would know the sequences after a return. The simulator passed it, as its writers were slow.
+On Kafka 4.4 and four busy cores, a partition with 55 batches a second fell behind for good, and `move back` never ended. On 2.8.2 one stock producer did the same.
+
+| Option | Judgement |
+|---|---|
+| Several requests in flight | Kafka reads a connection's next request only after the last has replicated. On several connections, two producers' batches can swap offsets |
+| `acks=1` | A batch that a failover loses would leave its offset to the next |
+| Merge only one producer's batches in a row | Two producers that take turns defeat it |
+| Slow producers down to Kafka's pace | Many light producers cannot batch, and would wait over 3 s |
+| **Merge all, under one id** | Built. The check of Kafka's log no longer reads Baton's, as a sequence shows its batch's offset. The price is the new ids after a return |
+
+## Tests
+
+    scripts/simulate --kind adoption --seeds 1..1000
+
+`KafkaLog` models a partition of Kafka: five batches for each producer, a high watermark, failovers that lose what is above it, and an ACL. The way to it loses and delays requests and answers.
+It has no cleaner and no transactions, and the simulated writers call the core, not the Kafka port. `FrontStoriesTest` has the stories and 30 seeds. It kills either side's leader, or both, after each of eight steps.
+The patches `front-*` and `write-back-*` in `tools/sim/mutants` each leave a rule out, and fail a story.
+
+## What is missing
+
+- A producer has one batch in flight to Kafka, and all producers without idempotence count as one. So each gets one batch for each round trip while the partition is fronted.
+- A forwarded batch that Kafka lets expire before it is imported is never acknowledged.
+- While fronted, a fetch from beyond Kafka's end waits, and is called out of range only after the cut.

@@ -10,6 +10,8 @@ import dev.baton.core.api.SourceKafka;
 import dev.baton.core.api.SourceKafka.Appended;
 import dev.baton.core.api.SourceKafka.Measured;
 import dev.baton.core.model.PartitionId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ public final class ClientSource implements SourceKafka {
   private final Appends appends;
   private final LogComparisons comparisons;
 
+  private final Executor loop;
   private final long quietMs;
 
   /** Call it on the protocol loop, which {@code loop} runs tasks on. */
@@ -32,6 +35,7 @@ public final class ClientSource implements SourceKafka {
     reads = new Reads(broker.scheduler(), leaders, bounds, kafka::newLink);
     appends = new Appends(broker.scheduler(), leaders, kafka.newLink("producer"));
     comparisons = new LogComparisons(broker, kafka, loop);
+    this.loop = loop;
     quietMs = kafka.settings().quietMs();
   }
 
@@ -39,6 +43,15 @@ public final class ClientSource implements SourceKafka {
   public void append(PartitionId partition, ByteString batch, Consumer<Appended> done) {
     reads.expectRecords(partition);
     leaders.find(partition, done::accept, it -> appends.send(it, batch, done));
+  }
+
+  /** Off the protocol loop, as it expands and compresses. */
+  @Override
+  public void merge(List<ByteString> batches, Consumer<Merged> done) {
+    var _ =
+        CompletableFuture.supplyAsync(() -> BatchMerger.merge(batches))
+            .exceptionally(_ -> new Merged(batches.getFirst(), 1))
+            .thenAccept(it -> loop.execute(() -> done.accept(it)));
   }
 
   @Override

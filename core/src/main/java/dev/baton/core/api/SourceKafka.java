@@ -53,6 +53,12 @@ public interface SourceKafka {
   /** Any other error, or no answer. An append may have taken effect, or may yet. */
   record Failed(String cause) implements Appended, Fetched, Measured {}
 
+  /** One batch with the records of so many, and at least one. */
+  record Merged(ByteString batch, int batches) {}
+
+  /** Merges the first of the batches, for {@link #append}. It asks nothing of Kafka. */
+  void merge(List<ByteString> batches, Consumer<Merged> done);
+
   /**
    * Produces one batch with {@code acks=all}. It always has a producer id, and its header may have
    * any base offset and leader epoch.

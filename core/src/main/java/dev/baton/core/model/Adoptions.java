@@ -131,10 +131,6 @@ public final class Adoptions {
     return isLeaving(move) && kafka.getLeftInMove() >= move.getFirstId();
   }
 
-  public static boolean hasBatonsProducer(KafkaBatch batch) {
-    return batch.hasProducerId() && isBatonsProducer(batch.getProducerId());
-  }
-
   public static long endOf(KafkaBatch batch) {
     return batch.getBaseOffset() + batch.getCount();
   }
@@ -151,6 +147,7 @@ public final class Adoptions {
         && upstream.getWish().getFenced()
         && upstream.getCaughtUp()
         && upstream.getQuiet()
+        && upstream.getReturns() < ForwardedIds.MAX_RETURNS
         && copy.getCheckedTo() >= copy.getDoubtedTo();
   }
 

@@ -3,61 +3,60 @@ package dev.baton.core.service;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.SourceKafka.Appended;
 import dev.baton.core.api.SourceKafka.Failed;
+import dev.baton.core.api.SourceKafka.Merged;
 import dev.baton.core.api.SourceKafka.Rejected;
 import dev.baton.core.api.SourceKafka.Stored;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.proto.Batch;
-import dev.baton.core.proto.WrittenBack;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import dev.baton.core.proto.KafkaBatch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 
 /**
- * Sends a held partition's committed batches to Kafka, one at a time. The next goes only once Kafka
- * has given this one the offset that it has in Baton. With two in flight, the second could take the
- * offset of a first that failed.
+ * Sends a held partition's committed batches to Kafka. All that have come during one round trip go
+ * as one batch, under the hold's own producer id. Its sequence is its distance from the cut, so
+ * Kafka refuses it anywhere but behind the records before it, whichever leader sends it and when.
  *
- * <p>After any other answer, and in a new term, it goes on from what {@link WriteBack} has found at
- * Kafka's end. A copy that is still on its way does no harm, as Kafka knows it by its sequence.
+ * <p>The next goes only once Kafka has given this one its offset, as Kafka takes any sequence from
+ * a producer that it does not know. After any other answer, and in a new term, it goes on from what
+ * {@link WriteBack} has found at Kafka's end.
  */
 final class BackWriter {
-  private static final int READ_BYTES = 256 << 10;
+  private static final int MAX_MERGED_BYTES = 256 << 10;
 
   private final FrontedPartition partition;
   private final OffsetWaits waits;
-  private final Supplier<WrittenBack> found;
+  private final LongSupplier foundTo;
   private final LastingFailure failure;
-  private final Deque<Batch> unsent = new ArrayDeque<>(0);
-  private WrittenBack next = WrittenBack.getDefaultInstance();
+  private final long writerId;
+  private final long cutOffset;
+  private long nextOffset;
+
+  /** It is halved whenever Kafka rejects a merged batch. */
+  private int mergedBytes = MAX_MERGED_BYTES;
+
   private boolean busy = true;
   private boolean stopped;
 
-  BackWriter(FrontedPartition partition, OffsetWaits waits, Supplier<WrittenBack> found) {
+  BackWriter(FrontedPartition partition, OffsetWaits waits, LongSupplier foundTo) {
     this.partition = partition;
     this.waits = waits;
-    this.found = found;
+    this.foundTo = foundTo;
     failure = new LastingFailure(partition.scheduler());
+    writerId = partition.data().imports().getWrittenBack().getWriterId();
+    cutOffset = partition.upstream().getAdoptedOffset();
   }
 
-  /** Those that the batch has in Kafka, if it is the next after that position. */
-  static BatchHeaders.Numbers numbersOf(Batch batch, WrittenBack position) {
-    BatchHeaders.Numbers own = BatchHeaders.numbersOf(batch.getPayload());
-    return own.producerId() >= 0
-        ? own
-        : new BatchHeaders.Numbers(position.getWriterId(), 0, position.getSequence());
-  }
-
-  static WrittenBack after(WrittenBack position, Batch batch) {
-    int numbered = BatchHeaders.producerId(batch.getPayload()) >= 0 ? 0 : batch.getCount();
-    return position.toBuilder()
-        .setOffset(batch.getBaseOffset() + batch.getCount())
-        .setSequence(BatchHeaders.sequenceAfter(position.getSequence(), numbered))
-        .build();
+  /** Whether a leader has written this batch back, and Kafka has given it Baton's offsets. */
+  boolean isInPlace(KafkaBatch batch) {
+    return batch.hasProducerId()
+        && batch.getProducerId() == writerId
+        && batch.getFirstSequence() == sequenceAt(batch.getBaseOffset());
   }
 
   void start() {
@@ -67,7 +66,7 @@ final class BackWriter {
     waits.awaitEnd(
         isLevel -> {
           if (isLevel) {
-            next = found.get();
+            nextOffset = foundTo.getAsLong();
             busy = false;
             sendNext();
           } else {
@@ -88,70 +87,86 @@ final class BackWriter {
     if (busy || isOver()) {
       return;
     }
-    if (!unsent.isEmpty()) {
-      send(unsent.removeFirst());
-    } else if (next.getOffset() < partition.data().endOffset()) {
-      busy = true;
-      read(next.getOffset(), this::onRead);
-    } else {
+    if (nextOffset >= partition.data().endOffset()) {
       failure.onPassed();
+      return;
     }
-  }
-
-  /** Gives none if the read fails. */
-  void read(long offset, Consumer<List<Batch>> done) {
+    busy = true;
     partition
         .node()
         .reader
         .fetch(
             partition.replica(),
             partition.id(),
-            offset,
-            READ_BYTES,
+            nextOffset,
+            mergedBytes,
             ReadMemory.unlimited(),
-            batches -> partition.scheduler().soon(() -> done.accept(batches)));
+            batches -> partition.scheduler().soon(() -> merge(dense(batches))));
   }
 
-  private void onRead(List<Batch> batches) {
+  /** The first batches, as far as they fit and leave no gap. */
+  private List<Batch> dense(List<Batch> read) {
+    var taken = new ArrayList<Batch>();
+    long end = nextOffset;
+    long bytes = 0;
+    for (Batch batch : read) {
+      bytes += batch.getPayload().size();
+      if (batch.getBaseOffset() != end || (bytes > mergedBytes && !taken.isEmpty())) {
+        break;
+      }
+      taken.add(batch);
+      end += batch.getCount();
+    }
+    return taken;
+  }
+
+  private void merge(List<Batch> batches) {
     if (batches.isEmpty()) {
-      startAgain("Baton cannot read its offset " + next.getOffset());
+      startAgain("Baton cannot read its offset " + nextOffset);
+    } else if (batches.size() == 1) {
+      send(batches.getFirst().getPayload(), batches);
     } else {
-      unsent.addAll(batches);
-      busy = false;
-      sendNext();
+      List<ByteString> payloads = batches.stream().map(Batch::getPayload).toList();
+      Consumer<Merged> sendMerged = it -> send(it.batch(), batches.subList(0, it.batches()));
+      partition
+          .node()
+          .ask(kafka -> kafka.merge(payloads, sendMerged), it -> startAgain(it.cause()));
     }
   }
 
-  private void send(Batch batch) {
-    busy = true;
-    if (batch.getBaseOffset() != next.getOffset()) {
-      startAgain("Baton has no batch at offset " + next.getOffset());
+  private void send(ByteString batch, List<Batch> parts) {
+    if (isOver()) {
       return;
     }
-    BatchHeaders.Numbers numbers = numbersOf(batch, next);
-    ByteString payload =
-        BatchHeaders.withProducer(
-            batch.getPayload(), numbers.producerId(), numbers.epoch(), numbers.firstSequence());
-    partition.node().append(partition.id(), payload, appended -> onAppended(batch, appended));
+    long endOffset = parts.getLast().getBaseOffset() + parts.getLast().getCount();
+    boolean isMerged = parts.size() > 1;
+    ByteString numbered = BatchHeaders.withProducer(batch, writerId, 0, sequenceAt(nextOffset));
+    partition.node().append(partition.id(), numbered, it -> onAppended(it, endOffset, isMerged));
   }
 
-  private void onAppended(Batch batch, Appended appended) {
+  private void onAppended(Appended appended, long endOffset, boolean isMerged) {
     switch (appended) {
-      case Stored(long offset) when offset == batch.getBaseOffset() -> {
+      case Stored(long offset) when offset == nextOffset -> {
         failure.onPassed();
-        next = after(next, batch);
+        nextOffset = endOffset;
         busy = false;
         sendNext();
       }
       case Stored(long offset) ->
-          startAgain("Kafka gave offset %d the offset %d".formatted(batch.getBaseOffset(), offset));
-      case Rejected rejected -> startAgain(rejected.reason());
+          startAgain("Kafka gave offset %d the offset %d".formatted(nextOffset, offset));
+      case Rejected rejected -> {
+        mergedBytes = isMerged ? Math.ceilDiv(mergedBytes, 2) : mergedBytes;
+        startAgain(rejected.reason());
+      }
       case Failed failed -> startAgain(failed.cause());
     }
   }
 
+  private int sequenceAt(long offset) {
+    return (int) (offset - cutOffset) & Integer.MAX_VALUE;
+  }
+
   private void startAgain(String cause) {
-    unsent.clear();
     failure.onFailed(cause);
     partition.scheduler().after(failure.pauseMs(), this::start);
   }

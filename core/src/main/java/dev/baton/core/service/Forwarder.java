@@ -248,7 +248,7 @@ final class Forwarder {
         partition.id(),
         BatchHeaders.withProducer(
             batch.getPayload(),
-            batch.getProducerId(),
+            partition.ids().inKafka(batch.getProducerId()),
             batch.getProducerEpoch(),
             batch.getFirstSequence()),
         appended -> onAppended(pending, appended));

@@ -8,6 +8,7 @@ import dev.baton.core.api.SourceKafka.Failed;
 import dev.baton.core.api.SourceKafka.Truncated;
 import dev.baton.core.call.Service;
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.ForwardedIds;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.FrontChange;
 import dev.baton.core.proto.Import;
@@ -189,11 +190,13 @@ final class FrontCopy {
     var entry =
         Import.newBuilder().setFromOffset(from).setLogStartOffset(logStart).setIsHistory(isHistory);
     long expiredMs = partition.scheduler().wallClockMs() - PRODUCER_EXPIRY_MS;
-    for (KafkaBatch batch : got.batches()) {
-      if (Adoptions.endOf(batch) <= from) {
+    ForwardedIds ids = partition.ids();
+    for (KafkaBatch theirs : got.batches()) {
+      if (Adoptions.endOf(theirs) <= from) {
         continue;
       }
-      boolean isDirect = !Adoptions.hasBatonsProducer(batch) && !forwarder.awaits(batch);
+      KafkaBatch batch = ids.inBaton(theirs);
+      boolean isDirect = !ids.isOwn(theirs) && !forwarder.awaits(batch);
       boolean isForgotten =
           isDirect && isHistory && !batch.getTransactional() && batch.getMaxTimestamp() < expiredMs;
       entry.addBatches(isForgotten ? batch.toBuilder().clearProducerId().build() : batch);

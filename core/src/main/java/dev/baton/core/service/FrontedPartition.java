@@ -2,6 +2,7 @@ package dev.baton.core.service;
 
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.ForwardedIds;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.FrontChange;
@@ -23,6 +24,10 @@ record FrontedPartition(Fronts node, Replica replica, Leadership term, UpstreamS
 
   Upstream upstream() {
     return replica.route().getUpstream();
+  }
+
+  ForwardedIds ids() {
+    return new ForwardedIds(upstream().getReturns());
   }
 
   Scheduler scheduler() {

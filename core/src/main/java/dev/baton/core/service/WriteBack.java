@@ -6,10 +6,10 @@ import dev.baton.core.api.SourceKafka.Failed;
 import dev.baton.core.api.SourceKafka.Truncated;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BatchHeaders;
-import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.FrontChange;
 import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.WrittenBack;
+import dev.baton.core.state.DataContent;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -49,7 +49,7 @@ final class WriteBack {
     found = partition.data().imports().getWrittenBack();
     waits = new OffsetWaits(partition, () -> found.getOffset());
     failure = new LastingFailure(partition.scheduler());
-    writer = new BackWriter(partition, waits, () -> found);
+    writer = new BackWriter(partition, waits, () -> found.getOffset());
     loggedAtMs = node.nowMs();
     lapEnd = partition.data().endOffset();
     lapSinceMs = node.nowMs();
@@ -134,66 +134,42 @@ final class WriteBack {
         });
   }
 
+  /** What Kafka has since cleaned, or let expire, cannot be checked. */
   private void check(Batches got) {
     failure.onPassed();
     long from = found.getOffset();
     List<KafkaBatch> theirs =
         got.batches().stream().filter(it -> Adoptions.endOf(it) > from).toList();
-    if (partition.upstream().getDiverged()) {
-      seekDirect(theirs, got.logStartOffset());
-    } else if (from < partition.data().startOffset()) {
-      diverge("Baton had to drop offset %d before Kafka had it".formatted(from), this::review);
-    } else if (partition.data().hasGapAt(from)) {
-      diverge("Baton's log has a gap at offset " + from, this::review);
-    } else if (theirs.isEmpty() && got.logStartOffset() <= from) {
+    WrittenBack.Builder next = found.toBuilder();
+    if (!theirs.isEmpty()) {
+      next.setOffset(Adoptions.endOf(theirs.getLast()));
+      next.setLastEpoch(theirs.getLast().getLeaderEpoch());
+    } else if (got.logStartOffset() > from) {
+      next.setOffset(got.logStartOffset()).setLastEpoch(-1);
+    }
+    Optional<KafkaBatch> direct = theirs.stream().filter(this::isDirect).findFirst();
+    Optional<KafkaBatch> stray = theirs.stream().filter(it -> !writer.isInPlace(it)).findFirst();
+    DataContent data = partition.data();
+    if (direct.isPresent()) {
+      writer.stop();
+      partition.diverge(
+          ("Kafka took a direct write at its offset %d after the cut. Baton lacks it, and the"
+                  + " partition cannot go back")
+              .formatted(direct.get().getBaseOffset()),
+          true,
+          this::review);
+    } else if (partition.upstream().getDiverged()) {
+      found = next.setLastEpoch(-1).build();
       review();
-    } else if (from >= partition.data().endOffset()) {
-      divergeAt(from);
+    } else if (stray.isPresent() || next.getOffset() > data.records().nextOffset()) {
+      divergeAt(stray.map(KafkaBatch::getBaseOffset).orElse(from));
+    } else if (next.getOffset() < data.startOffset() || data.hasGapAt(next.getOffset())) {
+      diverge("Baton has lost offsets that Kafka lacks, from " + next.getOffset(), this::review);
     } else {
-      writer.read(from, ours -> compare(ours, theirs, got.logStartOffset()));
+      found = next.build();
+      waits.onAdvanced();
+      review();
     }
-  }
-
-  /** What Kafka has since cleaned, or let expire, cannot be compared. */
-  private void compare(List<Batch> ours, List<KafkaBatch> theirs, long logStart) {
-    if (ours.isEmpty()) {
-      failure.onFailed("Baton cannot read its offset " + found.getOffset());
-    }
-    int next = 0;
-    for (Batch own : ours) {
-      KafkaBatch other = next < theirs.size() ? theirs.get(next) : null;
-      boolean isGone =
-          other == null
-              ? own.getBaseOffset() < logStart
-              : own.getBaseOffset() + own.getCount() <= other.getBaseOffset();
-      if (own.getBaseOffset() != found.getOffset()) {
-        break;
-      } else if (isGone) {
-        found = BackWriter.after(found, own).toBuilder().setLastEpoch(-1).build();
-      } else if (other == null) {
-        break;
-      } else if (isSame(own, other)) {
-        found =
-            BackWriter.after(found, own).toBuilder().setLastEpoch(other.getLeaderEpoch()).build();
-        next++;
-      } else {
-        divergeAt(own.getBaseOffset());
-        return;
-      }
-    }
-    waits.onAdvanced();
-    review();
-  }
-
-  /** By their headers, as Kafka may have compressed the records or stamped them. */
-  private boolean isSame(Batch own, KafkaBatch other) {
-    BatchHeaders.Numbers sent = BackWriter.numbersOf(own, found);
-    return other.getBaseOffset() == own.getBaseOffset()
-        && other.getCount() == own.getCount()
-        && other.hasProducerId()
-        && other.getProducerId() == sent.producerId()
-        && other.getProducerEpoch() == sent.epoch()
-        && other.getFirstSequence() == sent.firstSequence();
   }
 
   private void divergeAt(long offset) {
@@ -224,33 +200,9 @@ final class WriteBack {
         });
   }
 
-  private void seekDirect(List<KafkaBatch> theirs, long logStart) {
-    for (KafkaBatch batch : theirs) {
-      if (isDirect(batch)) {
-        partition.diverge(
-            ("Kafka took a direct write at its offset %d after the cut. Baton lacks it, and the"
-                    + " partition cannot go back")
-                .formatted(batch.getBaseOffset()),
-            true,
-            this::review);
-        return;
-      }
-    }
-    long readTo = theirs.isEmpty() ? found.getOffset() : Adoptions.endOf(theirs.getLast());
-    found = found.toBuilder().setOffset(Math.max(readTo, logStart)).setLastEpoch(-1).build();
-    review();
-  }
-
-  /** A marker has no user's record. A producer may have brought its id from Kafka to Baton. */
+  /** A marker has no user's record. */
   private boolean isDirect(KafkaBatch batch) {
-    return !Adoptions.hasBatonsProducer(batch)
-        && !BatchHeaders.kindOf(batch.getPayload()).isMarker()
-        && !(batch.hasProducerId()
-            && partition
-                .data()
-                .producers()
-                .hasPassed(
-                    batch.getProducerId(), batch.getProducerEpoch(), batch.getFirstSequence()));
+    return !partition.ids().isOwn(batch) && !BatchHeaders.kindOf(batch.getPayload()).isMarker();
   }
 
   private void review() {
@@ -270,7 +222,7 @@ final class WriteBack {
       logPosition(() -> {});
     }
     boolean keepsUp = lagMs() < Fronts.LASTING_MS;
-    String lag = keepsUp ? "" : "Kafka is over 5 s behind, as it takes one batch at a time";
+    String lag = keepsUp ? "" : "writing back is over 5 s behind";
     partition.note(
         FrontChange.Note.newBuilder()
             .setCaughtUp(keepsUp)

@@ -117,7 +117,11 @@ record FrontFold(Route.Builder route, DataContent data, ImportFold imports) {
             .setLastEpoch(written.getLastEpoch())
             .build());
     data.crossings().clear();
-    upstream().setPhase(Phase.SHADOWING).setCaughtUp(true).clearFault();
+    upstream()
+        .setPhase(Phase.SHADOWING)
+        .setCaughtUp(true)
+        .clearFault()
+        .setReturns(upstream().getReturns() + 1);
     return Replies.OK;
   }
 

@@ -361,7 +361,7 @@ class FrontStoriesTest extends Stories {
   }
 
   @Test
-  void aNewLeaderNumbersAPlainBatchAsTheLastOneDid() {
+  void aNewLeaderNumbersABatchAsTheLastOneDid() {
     front(Map.of());
     cut();
     delay(it -> delayed.isEmpty());
@@ -374,6 +374,65 @@ class FrontStoriesTest extends Stories {
     scenario.runFor(1_000);
     assertThat(log.committed()).hasSize(4);
     stage.check();
+  }
+
+  @Test
+  void aSecondBatchCannotTakeTheOffsetOfAFirstThatIsLate() {
+    front(Map.of());
+    cut();
+    // By then the controller has placed the leader, and no successor writes both batches back.
+    scenario.runFor(5_000);
+    delay(it -> delayed.isEmpty());
+    send(0);
+    send(1);
+    scenario.runFor(1_000);
+    assertThat(log.committed()).hasSize(3);
+
+    delayed.getFirst().deliver().run();
+    stage.check();
+    assertThat(upstream().getDiverged()).isFalse();
+  }
+
+  @Test
+  void writingBackKeepsUpWithManyBatchesForEachRoundTrip() {
+    front(Map.of());
+    cut();
+    log.limitBatches(2_000);
+    kafka.setWeather(new ModelKafka.Weather(0, 1, 60));
+    for (int i = 0; i < 10; i++) {
+      stage.idempotentWriter(partition).writeEvery(25);
+    }
+    scenario.runFor(5_000);
+
+    giveBack();
+    assertThat(upstream().getPhase()).isEqualTo(Phase.SHADOWING);
+    stage.check();
+    assertThat(log.committed()).anyMatch(it -> it.count() > 20);
+  }
+
+  @Test
+  void aForwardedBatchThatIsDelayedPastACutAndAReturnAppearsOnce() {
+    front(Map.of());
+    delay(it -> delayed.isEmpty());
+    Writer writer = stage.idempotentWriter(partition).through(leader());
+    writer.write();
+    scenario.runUntil("the batch is forwarded", () -> !delayed.isEmpty());
+    kafka.intercept(it -> it.origin() == Origin.FORWARDED);
+    depose(Machine::kill);
+    cut();
+    writer.through(leader());
+    stage.drain();
+    kafka.intercept(_ -> false);
+    giveBack();
+
+    delayed.getFirst().deliver().run();
+    scenario.runFor(100);
+    writer.write();
+    stage.check();
+    assertThat(log.committed())
+        .filteredOn(it -> it.tag().equals(delayed.getFirst().tag()))
+        .hasSize(2);
+    assertThat(writer.offsets()).containsEntry(1, log.committed().getLast().offset());
   }
 
   @Test
@@ -418,9 +477,7 @@ class FrontStoriesTest extends Stories {
     long passes = count(Event.COMPACTED);
 
     long end = stage.bounds(partition).getOffset();
-    scenario.runUntil(
-        "Kafka has all",
-        () -> log.committed().getLast().offset() + log.committed().getLast().tag().count() == end);
+    scenario.runUntil("Kafka has all", () -> log.committed().getLast().end() == end);
     scenario.runUntil("a pass", () -> count(Event.COMPACTED) > passes);
     assertThat(upstream().getDiverged()).isFalse();
   }

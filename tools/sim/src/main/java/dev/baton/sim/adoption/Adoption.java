@@ -115,7 +115,7 @@ public final class Adoption {
     ByteString payload =
         dice.nextBoolean() ? tag.payload(-1, -1, -1) : tag.payload(tag.writer(), 0, 0);
     kafka.call(
-        answer -> kafka.log(partition).append(payload, KafkaLog.Origin.DIRECT, answer),
+        answer -> kafka.log(partition).append(payload, KafkaLog.Origin.DIRECT, 0, answer),
         done,
         new Failed("no answer"));
   }
@@ -295,10 +295,7 @@ public final class Adoption {
     via.<Reading>ask(
         new About(partition, "read", offset),
         (server, done) -> server.broker().read(partition, offset, READ_BYTES, done),
-        got ->
-            got.batches()
-                .forEach(
-                    it -> checks(partition).shown(Tag.of(it.getPayload()), it.getBaseOffset())),
+        got -> got.batches().forEach(checks(partition)::shown),
         next);
   }
 }

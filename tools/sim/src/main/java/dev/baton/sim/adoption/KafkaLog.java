@@ -13,6 +13,7 @@ import dev.baton.core.api.SourceKafka.Truncated;
 import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.model.Digests;
 import dev.baton.core.proto.KafkaBatch;
+import dev.baton.core.proto.Upstream;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Realm;
 import java.util.ArrayList;
@@ -36,14 +37,25 @@ public final class KafkaLog {
     WRITTEN_BACK
   }
 
-  /** A batch in the log. */
-  public record Stamped(long offset, int epoch, long atMs, ByteString payload, Origin origin) {
+  /** A batch in the log. {@code returns} is as its sender knew it. */
+  public record Stamped(
+      long offset,
+      int count,
+      int epoch,
+      long atMs,
+      ByteString payload,
+      Origin origin,
+      int returns) {
     public Tag tag() {
       return Tag.of(payload);
     }
 
-    long end() {
-      return offset + tag().count();
+    public long end() {
+      return offset + count;
+    }
+
+    boolean isLateFor(Upstream upstream) {
+      return origin == Origin.FORWARDED && returns < upstream.getReturns();
     }
 
     BatchHeaders.Numbers numbers() {
@@ -66,6 +78,7 @@ public final class KafkaLog {
   private final int replicationMicros;
   private final int batchesPerFetch;
   private Predicate<Tag> rejects = _ -> false;
+  private int maxBytes = Integer.MAX_VALUE;
   private long logStart;
   private long highWatermark;
   private int epoch = 7;
@@ -91,6 +104,10 @@ public final class KafkaLog {
 
   public void reject(Predicate<Tag> unfit) {
     rejects = unfit;
+  }
+
+  public void limitBatches(int bytes) {
+    maxBytes = bytes;
   }
 
   public void expireBefore(long offset) {
@@ -124,18 +141,17 @@ public final class KafkaLog {
     replicateLater(1_000 * downMs);
   }
 
-  void append(ByteString payload, Origin origin, Consumer<Appended> done) {
+  void append(ByteString payload, Origin origin, int returns, Consumer<Appended> done) {
     BatchHeaders.Numbers sent = BatchHeaders.numbersOf(payload);
+    int count = Tag.allOf(payload).stream().mapToInt(Tag::count).sum();
     List<Stamped> last = producers.getOrDefault(sent.producerId(), List.of());
     Optional<Stamped> original =
-        last.stream()
-            .filter(it -> it.numbers().equals(sent) && it.tag().count() == Tag.of(payload).count())
-            .findAny();
+        last.stream().filter(it -> it.numbers().equals(sent) && it.count() == count).findAny();
     if (isDown()) {
       done.accept(NO_LEADER);
     } else if (isFenced && origin == Origin.DIRECT) {
       done.accept(new Rejected("TOPIC_AUTHORIZATION_FAILED", false));
-    } else if (rejects.test(Tag.of(payload))) {
+    } else if (payload.size() > maxBytes || Tag.allOf(payload).stream().anyMatch(rejects)) {
       done.accept(new Rejected("MESSAGE_TOO_LARGE", true));
     } else if (original.isPresent()) {
       realm.trace().count("kafka: duplicates");
@@ -143,7 +159,8 @@ public final class KafkaLog {
     } else if (!last.isEmpty() && !follows(sent, last.getLast())) {
       done.accept(new Failed("OUT_OF_ORDER_SEQUENCE_NUMBER or INVALID_PRODUCER_EPOCH"));
     } else {
-      var batch = new Stamped(logEnd(), epoch, realm.wallClockMs(), payload, origin);
+      var batch =
+          new Stamped(logEnd(), count, epoch, realm.wallClockMs(), payload, origin, returns);
       realm.trace().count("kafka: batches " + origin);
       realm
           .trace()
@@ -209,7 +226,7 @@ public final class KafkaLog {
     KafkaBatch.Builder copy =
         KafkaBatch.newBuilder()
             .setBaseOffset(batch.offset())
-            .setCount(batch.tag().count())
+            .setCount(batch.count())
             .setLeaderEpoch(batch.epoch())
             .setMaxTimestamp(batch.atMs())
             .setPayload(batch.payload())
@@ -227,7 +244,7 @@ public final class KafkaLog {
   private static boolean follows(BatchHeaders.Numbers sent, Stamped last) {
     BatchHeaders.Numbers known = last.numbers();
     return sent.epoch() == known.epoch()
-        ? sent.firstSequence() == known.firstSequence() + last.tag().count()
+        ? sent.firstSequence() == known.firstSequence() + last.count()
         : sent.epoch() > known.epoch() && sent.firstSequence() == 0;
   }
 

@@ -142,7 +142,8 @@ public final class ModelKafka implements Witness {
       ByteString sent = ByteString.copyFrom(batch.toByteArray());
       ModelKafka.this.<Appended>call(
           answer -> {
-            Runnable deliver = () -> log(partition).append(sent, origin, answer);
+            Runnable deliver =
+                () -> log(partition).append(sent, origin, route.getUpstream().getReturns(), answer);
             if (!intercepts.test(new Parcel(process.id(), Tag.of(sent), origin, deliver))) {
               deliver.run();
             }
@@ -152,11 +153,17 @@ public final class ModelKafka implements Witness {
     }
 
     @Override
+    public void merge(List<ByteString> batches, Consumer<Merged> done) {
+      int taken = dice.chance(0.1) ? dice.between(1, batches.size()) : batches.size();
+      ByteString batch = batches.stream().limit(taken).reduce(Tag::merge).orElseThrow();
+      realm.trace().count("kafka: merges");
+      realm.timeline().afterMicros(100, () -> onLoop(done).accept(new Merged(batch, taken)));
+    }
+
+    @Override
     public void fetch(PartitionId partition, long offset, int lastEpoch, Consumer<Fetched> done) {
       ModelKafka.this.<Fetched>call(
-          answer ->
-              log(partition)
-                  .fetch(offset, lastEpoch, got -> pass(got, answer)),
+          answer -> log(partition).fetch(offset, lastEpoch, got -> pass(got, answer)),
           onLoop(done),
           TIMED_OUT);
     }

@@ -26,6 +26,7 @@ final class OneLogAcrossBoth {
   private final Set<Tag> refused = new HashSet<>();
   private final Map<Integer, Tag> lastAcknowledged = new HashMap<>();
   private final Set<Integer> idempotent = new HashSet<>();
+  private long readFrom;
 
   void isIdempotent(int writer) {
     idempotent.add(writer);
@@ -44,7 +45,13 @@ final class OneLogAcrossBoth {
     refused.add(tag);
   }
 
-  void shown(Tag tag, long offset) {
+  /** A stored batch also spans the unused offsets before it. */
+  void shown(Batch batch) {
+    Tag tag = Tag.of(batch.getPayload());
+    shown(tag, batch.getBaseOffset() + batch.getCount() - tag.count());
+  }
+
+  private void shown(Tag tag, long offset) {
     Tag there = byOffset.computeIfAbsent(offset, _ -> tag);
     long first = offsets.computeIfAbsent(tag, _ -> offset);
     require(there.equals(tag), () -> "offset %d has %s and %s".formatted(offset, there, tag));
@@ -53,17 +60,14 @@ final class OneLogAcrossBoth {
 
   /** With all writers done, and all of Baton's log read from its start. */
   void checkBaton(List<Batch> batches, long startOffset) {
-    long next = startOffset;
+    readFrom = startOffset;
     var stored = new HashSet<Tag>();
     lastAcknowledged.clear();
     for (Batch batch : batches) {
       Tag tag = Tag.of(batch.getPayload());
-      long expected = next;
-      require(batch.getBaseOffset() == expected, () -> "offset " + expected + " is missing");
       require(!refused.contains(tag), () -> tag + " was refused, and is stored");
-      shown(tag, batch.getBaseOffset());
+      shown(batch);
       stored.add(tag);
-      next += batch.getCount();
       if (acknowledged.contains(tag) || idempotent.contains(tag.writer())) {
         Tag before = lastAcknowledged.put(tag.writer(), tag);
         require(before == null || before.number() < tag.number(), () -> tag + " follows " + before);
@@ -92,14 +96,24 @@ final class OneLogAcrossBoth {
       return "a direct write after the cut has not been noticed";
     }
     long sameTo = upstream.getDiverged() ? strays.getFirst().offset() : Long.MAX_VALUE;
+    long kafkaEnd = 0;
     for (KafkaLog.Stamped batch : kafka) {
-      Tag own = byOffset.get(batch.offset());
-      if (batch.offset() < sameTo && own != null && !own.equals(batch.tag())) {
-        return "offset %d has %s in Baton, and %s in Kafka"
-            .formatted(batch.offset(), own, batch.tag());
+      long offset = batch.offset();
+      for (Tag tag : Tag.allOf(batch.payload())) {
+        Tag own = byOffset.get(offset);
+        if (offset < sameTo && own != null && !own.equals(tag)) {
+          return "offset %d has %s in Baton, and %s in Kafka".formatted(offset, own, tag);
+        }
+        offset += tag.count();
+      }
+      // Only a batch that was forwarded before a return, and came after it, may be left out.
+      boolean isLeftOut = !byOffset.containsKey(batch.offset()) && batch.offset() >= readFrom;
+      if (!isLeftOut) {
+        kafkaEnd = batch.end();
+      } else if (batch.offset() < sameTo && !batch.isLateFor(upstream)) {
+        return "Baton lacks %s of offset %d".formatted(batch.tag(), batch.offset());
       }
     }
-    long kafkaEnd = kafka.isEmpty() ? 0 : kafka.getLast().end();
     return upstream.getDiverged() || kafkaEnd == batonEnd
         ? null
         : "Baton ends at %d, and Kafka at %d".formatted(batonEnd, kafkaEnd);

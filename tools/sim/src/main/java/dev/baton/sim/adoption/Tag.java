@@ -4,14 +4,35 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.model.SplitBatches;
 import java.util.Collections;
+import java.util.List;
 
 /** Names one batch of one writer. Its payload is a Kafka batch's header, and then this as text. */
 public record Tag(int writer, int number, int count) {
   private static final int MAGIC_AT = 16;
   private static final int KEYS = 3;
 
+  /** A merged batch has one on each line. */
+  static List<Tag> allOf(ByteString payload) {
+    return payload
+        .substring(SplitBatches.HEADER_BYTES)
+        .toStringUtf8()
+        .lines()
+        .map(Tag::parse)
+        .toList();
+  }
+
   static Tag of(ByteString payload) {
-    String[] words = payload.substring(SplitBatches.HEADER_BYTES).toStringUtf8().split(" ", 4);
+    return allOf(payload).getFirst();
+  }
+
+  static ByteString merge(ByteString batch, ByteString next) {
+    return batch
+        .concat(ByteString.copyFromUtf8("\n"))
+        .concat(next.substring(SplitBatches.HEADER_BYTES));
+  }
+
+  private static Tag parse(String line) {
+    String[] words = line.split(" ", 4);
     return new Tag(
         Integer.parseInt(words[0]), Integer.parseInt(words[1]), Integer.parseInt(words[2]));
   }
