@@ -10,7 +10,6 @@ import dev.baton.control.placement.AssignmentKeeper;
 import dev.baton.control.placement.Balancer;
 import dev.baton.control.placement.DiskPoller;
 import dev.baton.control.placement.HandoffQueue;
-import dev.baton.control.placement.LeaderOffload;
 import dev.baton.control.placement.PlacementClient;
 import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Priority;
@@ -82,7 +81,6 @@ public final class Controller {
   private final Mover mover;
   private final KafkaMover kafkaMover;
   private final Repairer repairer;
-  private final LeaderOffload offload;
   private final Balancer balancer;
   private final Reassigner reassigner;
   private final AssignmentKeeper assignments;
@@ -117,8 +115,7 @@ public final class Controller {
     this.mover = new Mover(host, queue, counter);
     this.kafkaMover = new KafkaMover(host, catalog, placementClient, this::lookAgain);
     this.repairer = new Repairer(host, queue);
-    this.offload = new LeaderOffload(host);
-    this.balancer = new Balancer(host, queue, offload);
+    this.balancer = new Balancer(host, queue);
     this.reassigner = new Reassigner(host, queue);
     this.assignments = new AssignmentKeeper(host, catalog, queue, balancer, this::lookAgain);
     this.temporaryMembers = new TemporaryMembers(host, queue);
@@ -257,6 +254,7 @@ public final class Controller {
     private boolean anotherIsDue;
     private boolean woken;
     private boolean restsForUpgrade;
+    private boolean sparesSome;
 
     void start() {
       queue.withdrawAll();
@@ -302,7 +300,7 @@ public final class Controller {
     private void move() {
       purger.advance(requireNonNull(replicas.control()).floors());
       assignments.end();
-      offload.beginRound(placer);
+      sparesSome = Balancer.spareOverloaded(host, placer);
       if (isCurrent()) {
         mover.advance(backlog, placer, this::reassignAll);
       } else {
@@ -377,7 +375,7 @@ public final class Controller {
         // No next round will say that the wait is over.
         queue.publishBottlenecks();
       }
-      watchNodes(standings, restsForUpgrade || offload.isUnderWay());
+      watchNodes(standings, restsForUpgrade || sparesSome);
     }
   }
 

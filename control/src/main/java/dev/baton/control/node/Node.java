@@ -20,6 +20,7 @@ import dev.baton.control.move.MoveCopyLimits;
 import dev.baton.control.operator.NodeAudit;
 import dev.baton.control.operator.NodeOperator;
 import dev.baton.control.placement.Drainer;
+import dev.baton.control.placement.LeaderOffload;
 import dev.baton.control.salvage.Salvager;
 import dev.baton.control.trial.Trials;
 import dev.baton.core.api.Audit;
@@ -303,7 +304,7 @@ public final class Node {
     ownLineage = new OwnLineage(host, replicas);
     lineage = new LineageGate(host, ownLineage, stamps, lifecycle::onSuperseded);
 
-    writeWaits = new WriteWaits(host, calls::takeLongestWriteMs);
+    writeWaits = new WriteWaits(host, calls::takeLongestWriteMs, new LeaderOffload(host, replicas)::onWait);
     broker =
         new NodeBroker(
             host,

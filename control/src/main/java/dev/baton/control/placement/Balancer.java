@@ -4,6 +4,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Assignments;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import java.util.Comparator;
@@ -88,7 +89,6 @@ public final class Balancer {
 
   private final Roles ofLeads = new Roles();
   private final Roles ofSeats = new Roles();
-  private final LeaderOffload offload;
   private @Nullable TopicShares shares;
   private int pass;
   private boolean putOff;
@@ -99,10 +99,9 @@ public final class Balancer {
   /** Seats come after leaders, which are thus evened out as they are while copies take hours. */
   private boolean isAtSeats;
 
-  public Balancer(Host host, HandoffQueue queue, LeaderOffload offload) {
+  public Balancer(Host host, HandoffQueue queue) {
     this.host = host;
     this.queue = queue;
-    this.offload = offload;
   }
 
   public static boolean isSettled(Host host, int node) {
@@ -129,6 +128,17 @@ public final class Balancer {
     return isWarmingUp(host, node) || Windows.isFull(host.directory(), node);
   }
 
+  /** The same for those that are overloaded. Returns whether any is spared, until time passes. */
+  public static boolean spareOverloaded(Host host, Placer placer) {
+    List<Integer> spared =
+        host.directory().nodesOf(placer.cluster()).stream()
+            .map(NodeInfo::getId)
+            .filter(node -> LeaderOffload.spares(host.directory(), node))
+            .toList();
+    spared.forEach(placer::spare);
+    return !spared.isEmpty();
+  }
+
   private static long backForMs(Host host, int node) {
     return Math.min(
         host.directory().upForMs(node) - SETTLED_AFTER_MS,
@@ -150,7 +160,6 @@ public final class Balancer {
     ofSeats.clear();
     takers = null;
     return scope == Scope.EVERYTHING
-        || offload.isNeeded()
         || hasUrgentSeats(placer)
         || nodes(placer).anyMatch(node -> mayGiveLeads(node, placer));
   }
@@ -206,11 +215,8 @@ public final class Balancer {
       return;
     }
     boolean allUp = members.stream().allMatch(this::isUp);
-    if (isUrgent && !isAtSeats && queue.takes(Priority.RELIEF, item)) {
-      if ((allUp && offload.isOverloaded(route.getLeader()) && relieve(item, members, placer))
-          || freeADisk(item, members, allUp, placer)) {
-        return;
-      }
+    if (isUrgent && !isAtSeats && queue.takes(Priority.RELIEF, item) && freeADisk(item, members, allUp, placer)) {
+      return;
     }
     if (!allUp
         || !queue.takes(isAtSeats ? Priority.BALANCE : Priority.RETURN, item)
@@ -242,8 +248,7 @@ public final class Balancer {
   }
 
   private boolean isUrgent(Survey.Item item, List<Integer> members, Placer placer) {
-    return offload.isOverloaded(item.route().getLeader())
-        || placer.reports().standIn(item.id()) != 0
+    return placer.reports().standIn(item.id()) != 0
         || members.stream().anyMatch(node -> isOvercommitted(node, placer));
   }
 
@@ -379,24 +384,6 @@ public final class Balancer {
     }
   }
 
-  /** Group shards stay, since their members would have to find them again. */
-  private boolean relieve(Survey.Item item, List<Integer> members, Placer placer) {
-    int leader = item.route().getLeader();
-    int weight = Routes.weight(item.route());
-    Optional<Integer> heir =
-        lightestLeader(
-            members.stream().filter(node -> offload.allows(leader, node, weight, placer)).toList(),
-            placer);
-    if (!item.id().isData()
-        || heir.isEmpty()
-        || !isDue(sharesOf(item).leads(leader) - sharesOf(item).leads(heir.get()))) {
-      return false;
-    }
-    offload.count(leader, heir.get(), weight);
-    replan(Priority.RELIEF, item, members, heir.get(), placer);
-    return true;
-  }
-
   /** A shard's members must all find it again, so it goes only to spread the shards. */
   private boolean isDue(Survey.Item item, int topicGap) {
     return item.id().isData() ? isDue(topicGap) : topicGap >= TOPIC_GAPS[0];
@@ -444,13 +431,18 @@ public final class Balancer {
   }
 
   private boolean isFit(int node) {
-    return isUp(node)
+    return mayTakeLeads(host, node);
+  }
+
+  static boolean mayTakeLeads(Host host, int node) {
+    NodeDirectory directory = host.directory();
+    return directory.participant(node, PartitionId.CATALOG) != null
         && isSettled(host, node)
-        && !Placer.isJoining(host.directory(), node)
-        && !host.directory().isDraining(node)
-        && !HealthGate.isDiskLow(host.directory(), node)
-        && !host.directory().isSlow(node)
-        && !offload.spares(node);
+        && !Placer.isJoining(directory, node)
+        && !directory.isDraining(node)
+        && !HealthGate.isDiskLow(directory, node)
+        && !directory.isSlow(node)
+        && !LeaderOffload.spares(directory, node);
   }
 
   private static boolean isGap(int heavy, int light, int tolerancePercent) {

@@ -1,135 +1,165 @@
 package dev.baton.control.placement;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.Room;
-import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.peer.Shortage;
 import dev.baton.core.proto.NodeState;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
- * How much of an overloaded node's leading the others may take. All of it would overload them in
- * turn, so they take a part, as far as they have room, and its effect is awaited before the next.
+ * Hands a third of this node's leads to members with room while it cannot keep up, and then another
+ * third of the rest. A host can take half of a node's cores at any moment, and its writes wait for
+ * 3 s only a few seconds later. So the node acts by itself, as in a drain, and any number of nodes
+ * may do so at once. No heir is overloaded in turn, as each takes only what it has room for.
+ *
+ * <p>The node then says that it is overloaded, and gets no leads back until it stops. See
+ * journal/shedding-leads.md.
  */
 public final class LeaderOffload {
-  /** Clients take about two seconds to follow their partitions. */
-  private static final long BETWEEN_PARTS_MS = 3_000;
+  /** A full loop that keeps up has single waits of a few hundred milliseconds. */
+  private static final int LONG_WAIT_MS = 600;
+
+  /** A request needs several turns of so late a loop, even if none is being timed. */
+  private static final int LONG_LAG_MS = 75;
+
+  /** From here on credit returns more slowly than it has lately. */
+  private static final int SLOWING_BACKLOG_PERCENT = 50;
+
+  /** Longer than a pause of the collector, and the waits that it leaves. */
+  private static final long LASTING_MS = 500;
+
+  /** Longer than a storm of reconnects, or a store's write of its buffer. */
+  private static final long LONG_LASTING_MS = 3_000;
+
+  /** The time for a part's handoffs, and for most of their clients to follow. */
+  private static final long BETWEEN_PARTS_MS = 1_000;
+
+  private static final int PARTS = 3;
 
   /** The balancer would otherwise hand everything straight back. */
   private static final long SPARED_MS = 60_000;
 
-  private static final int LEAST_PART_PERCENT = 12;
-
-  /**
-   * How much more room a taker must have had than the giver, on average. Each handoff costs clients
-   * a reconnect and a wait, and between nodes at about the same limit it gains nothing.
-   */
-  private static final int CLEAR_GAP_PERCENT = 25;
-
   private final Host host;
-  private final Map<Integer, Long> relievedAtMs = new HashMap<>();
-  private final Set<Integer> overloaded = new HashSet<>();
+  private final NodeDirectory directory;
+  private final Replicas replicas;
 
-  /** Those that had no room for more leaders or their clients as the round began. */
-  private final Set<Integer> full = new HashSet<>();
+  /** The terms that were given an heir in the last part. */
+  private final List<Leadership> offered = new ArrayList<>();
 
-  // The weight that each node has given or taken of this part.
-  private final Int2IntCounterMap given = new Int2IntCounterMap(0);
-  private final Int2IntCounterMap taken = new Int2IntCounterMap(0);
+  private long copedAtMs;
   private long nextPartMs;
+  private long sparedUntilMs;
 
-  public LeaderOffload(Host host) {
+  public LeaderOffload(Host host, Replicas replicas) {
     this.host = host;
+    this.directory = host.directory();
+    this.replicas = replicas;
+    this.copedAtMs = host.scheduler().nowMs();
   }
 
-  /** The placer is told whom to spare. */
-  public void beginRound(Placer placer) {
+  /** Takes the longest wait of a write since the last call, several times a second. */
+  public void onWait(long waitMs) {
     long nowMs = host.scheduler().nowMs();
-    relievedAtMs
-        .entrySet()
-        .removeIf(it -> nowMs - it.getValue() > SPARED_MS && !isStillBusy(it.getKey()));
-    full.clear();
-    overloaded.clear();
-    for (NodeInfo node : host.directory().nodesOf(host.cluster())) {
-      int loop = host.directory().usualRoom(node.getId()).loop();
-      if (host.directory().isUp(node.getId())
-          && Math.min(loop, host.directory().spareConnections(node.getId())) <= Room.RESERVE) {
-        full.add(node.getId());
-      }
-      if (isOverloaded(node.getId())) {
-        overloaded.add(node.getId());
-      }
+    NodeState state = directory.nodeState();
+    boolean waitsLong = waitMs >= LONG_WAIT_MS || state.getLagMs() >= LONG_LAG_MS;
+    boolean isBehind = waitsLong && Shortage.of(state, Room.Resource.LOOP);
+    boolean pushesBack =
+        directory.spareConnections(host.node()) == 0
+            || state.getBacklogPercent() >= SLOWING_BACKLOG_PERCENT;
+    if (!(isBehind || pushesBack) || !isInCharge()) {
+      copedAtMs = nowMs;
     }
-    overloaded.forEach(placer::spare);
-    relievedAtMs.keySet().forEach(placer::spare);
-    full.stream()
-        .filter(node -> host.directory().spareConnections(node) <= Room.RESERVE)
-        .forEach(placer::spare);
+    long forMs = nowMs - copedAtMs;
     if (nowMs >= nextPartMs) {
-      nextPartMs = nowMs + BETWEEN_PARTS_MS;
-      given.clear();
-      taken.clear();
+      // An heir that has not caught up by now would hold up the partition's plans.
+      offered.forEach(term -> term.handOverTo(0));
+      offered.clear();
+      if (forMs >= (isBehind ? LASTING_MS : LONG_LASTING_MS)) {
+        offerAPart();
+        nextPartMs = nowMs + (isBehind ? BETWEEN_PARTS_MS : LONG_LASTING_MS);
+        sparedUntilMs = offered.isEmpty() ? sparedUntilMs : nowMs + SPARED_MS;
+      }
+    }
+    announce(forMs >= LONG_LASTING_MS || nowMs < sparedUntilMs);
+  }
+
+  /** Whether the node is to be given no more leads for now. */
+  static boolean spares(NodeDirectory directory, int node) {
+    NodeState state = directory.nodeState(node);
+    return state != null
+        && (state.getOverloaded()
+            || Math.min(directory.usualRoom(node).loop(), directory.spareConnections(node))
+                <= Room.RESERVE);
+  }
+
+  private boolean isInCharge() {
+    return !directory.isSlow(host.node())
+        && directory.nodeState().getDrain() == NodeState.Drain.UNDRAINED
+        && directory.nearPeers().anyMatch(directory::isUp);
+  }
+
+  /** Group shards stay, since their members would have to find them again. */
+  private void offerAPart() {
+    List<Replica> led =
+        replicas.all().stream().filter(it -> it.id().isData() && it.leadership() != null).toList();
+    long load = led.stream().mapToLong(it -> Routes.weight(it.route())).sum();
+    var taken = new Int2IntCounterMap(0);
+    long seen = 0;
+    long given = 0;
+    for (Replica replica : led) {
+      int weight = Routes.weight(replica.route());
+      seen += weight;
+      Leadership term = replica.leadership();
+      // Taken evenly from the list, or whole topics would go.
+      if (term == null || PARTS * given >= seen) {
+        continue;
+      }
+      List<Integer> members = Routes.nodes(replica.route().getLeg());
+      Optional<Integer> heir =
+          members.stream()
+              .filter(node -> 100L * (taken.get(node) + weight) <= load * percentFor(node))
+              .filter(node -> members.stream().noneMatch(it -> directory.isCut(node, it)))
+              .min(Comparator.comparingDouble(node -> (taken.get(node) + 1.0) / percentFor(node)));
+      if (heir.isPresent()) {
+        taken.addAndGet(heir.get(), weight);
+        given += weight;
+        offered.add(term);
+        term.handOverTo(heir.get());
+      }
     }
   }
 
-  public boolean isNeeded() {
-    return !overloaded.isEmpty();
-  }
-
-  /** Whether things will change as time passes. */
-  public boolean isUnderWay() {
-    return !full.isEmpty() || !overloaded.isEmpty() || !relievedAtMs.isEmpty();
-  }
-
-  /** Whether the node is to be given no more for now. */
-  boolean spares(int node) {
-    return overloaded.contains(node) || relievedAtMs.containsKey(node) || full.contains(node);
-  }
-
-  boolean isOverloaded(int node) {
-    NodeState nodeState = host.directory().nodeState(node);
-    return nodeState != null && nodeState.getOverloaded();
-  }
-
-  /** All that the giver leads is taken to fill one node. */
-  boolean allows(int giver, int taker, int weight, Placer placer) {
-    long load = (long) placer.leads(giver) + given.get(giver);
-    int roomPercent =
-        Math.min(host.directory().room(taker).least(), averageRoom(taker)) - Room.RESERVE;
-    return averageRoom(taker) - averageRoom(giver) >= CLEAR_GAP_PERCENT
-        && given.get(giver) * 100L < load * partPercent(giver, taker)
-        && (taken.get(taker) + weight) * 100L <= load * roomPercent;
-  }
-
-  /**
-   * A giver that waits for a CPU, and gets less of one than its heir needs for the same work, can
-   * keep only that share. Its writes would wait for many parts before they had come to it.
-   */
-  private int partPercent(int giver, int taker) {
-    NodeState from = host.directory().nodeState(giver);
-    NodeState to = host.directory().nodeState(taker);
-    if (from == null || to == null || Room.of(from).loop() > 0) {
-      return LEAST_PART_PERCENT;
+  /** How much of this node's leading an heir has room for. All of it is taken to fill one node. */
+  private int percentFor(int heir) {
+    NodeState state = directory.nodeState(heir);
+    if (heir == host.node()
+        || state == null
+        || state.getStage() != NodeState.Stage.SERVING
+        || state.getWriteWaitMs() >= LONG_WAIT_MS
+        || !Balancer.mayTakeLeads(host, heir)) {
+      return 0;
     }
-    return Math.max(
-        LEAST_PART_PERCENT, 100 - 100 * (from.getBusyPercent() + 1) / (to.getBusyPercent() + 1));
+    int room = Math.min(Room.of(state).least(), Room.usualOf(state).least());
+    return Math.min(room, directory.spareConnections(heir)) - Room.RESERVE;
   }
 
-  private boolean isStillBusy(int node) {
-    return host.directory().isUp(node) && averageRoom(node) <= Room.RESERVE;
-  }
-
-  private int averageRoom(int node) {
-    return Math.min(
-        host.directory().usualRoom(node).least(), host.directory().spareConnections(node));
-  }
-
-  void count(int giver, int taker, int weight) {
-    relievedAtMs.put(giver, host.scheduler().nowMs());
-    given.addAndGet(giver, weight);
-    taken.addAndGet(taker, weight);
+  private void announce(boolean overloaded) {
+    if (overloaded != directory.nodeState().getOverloaded()) {
+      directory.setNodeState(directory.nodeState().toBuilder().setOverloaded(overloaded));
+      host.peers().announceNodeState();
+      if (overloaded) {
+        host.observer()
+            .warn("this node is overloaded, so others will lead what they have room for");
+      }
+    }
   }
 }

@@ -65,7 +65,7 @@ class BalancerTest {
       var queue =
           new HandoffQueue(
               controller.host, new PlacementClient(controller.calls, _ -> {}), () -> {});
-      var balancer = new Balancer(controller.host, queue, new LeaderOffload(controller.host));
+      var balancer = new Balancer(controller.host, queue);
       Placer placer = placer();
       balancer.begin(Balancer.Scope.EVERYTHING, 0, placer);
       do {

@@ -1,14 +1,18 @@
-package dev.baton.control.node;
+package dev.baton.control.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.leg.LinkResets;
+import dev.baton.core.leg.RelaySettings;
+import dev.baton.core.leg.ReplicaListener;
+import dev.baton.core.leg.Replicas;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class WriteWaitsTest {
+class LeaderOffloadTest {
   @ParameterizedTest
   @CsvSource({"70, 1200, true", "70, 200, false", "25, 1200, false"})
   void aNodeIsOverloadedIfItsWritesWaitLongAndItsLoopHasNoRoom(
@@ -20,10 +24,12 @@ class WriteWaitsTest {
     realm.settle();
     node.host.directory().setNeighbours(Set.of(2, 3));
 
-    new WriteWaits(node.host, () -> waitMs).start();
+    var replicas = new Replicas(node.host, RelaySettings.DEFAULT, LinkResets.REPLICAS_PER_TURN, new ReplicaListener() {});
+    var offload = new LeaderOffload(node.host, replicas);
     for (int turn = 0; turn < 200; turn++) {
       realm.scheduler.stall(turnMs);
       realm.scheduler.runFor(0);
+      offload.onWait(waitMs);
     }
 
     assertThat(node.host.directory().nodeState().getOverloaded()).isEqualTo(overloaded);
