@@ -16,8 +16,7 @@ import java.util.Optional;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
- * Hands a third of this node's leads to members with room while it cannot keep up, and then another
- * third of the rest. A host can take half of a node's cores at any moment, and its writes wait for
+ * Hands the leads that this node cannot keep up with, and a third of the rest, to members with room. A host can take half of a node's cores at any moment, and its writes wait for
  * 3 s only a few seconds later. So the node acts by itself, as in a drain, and any number of nodes
  * may do so at once. No heir is overloaded in turn, as each takes only what it has room for.
  *
@@ -26,7 +25,7 @@ import org.agrona.collections.Int2IntCounterMap;
  */
 public final class LeaderOffload {
   /** A full loop that keeps up has single waits of a few hundred milliseconds. */
-  private static final int LONG_WAIT_MS = 600;
+  private static final int LONG_WAIT_MS = 500;
 
   /** A request needs several turns of so late a loop, even if none is being timed. */
   private static final int LONG_LAG_MS = 75;
@@ -43,7 +42,8 @@ public final class LeaderOffload {
   /** The time for a part's handoffs, and for most of their clients to follow. */
   private static final long BETWEEN_PARTS_MS = 1_000;
 
-  private static final int PARTS = 3;
+  /** So that the queue shrinks, and does not just stop growing. */
+  private static final double LEAST_PART = 1.0 / 3;
 
   /** The balancer would otherwise hand everything straight back. */
   private static final long SPARED_MS = 60_000;
@@ -57,6 +57,11 @@ public final class LeaderOffload {
 
   private long copedAtMs;
   private long nextPartMs;
+
+  // When the node last coped, or gave leads away, and the wait then.
+  private long sinceMs;
+  private long waitThenMs;
+
   private long sparedUntilMs;
 
   public LeaderOffload(Host host, Replicas replicas) {
@@ -71,12 +76,14 @@ public final class LeaderOffload {
     long nowMs = host.scheduler().nowMs();
     NodeState state = directory.nodeState();
     boolean waitsLong = waitMs >= LONG_WAIT_MS || state.getLagMs() >= LONG_LAG_MS;
-    boolean isBehind = waitsLong && Shortage.of(state, Room.Resource.LOOP);
+    boolean isBehind = waitsLong && (Shortage.of(state, Room.Resource.LOOP) || Shortage.of(state, Room.Resource.LINK));
     boolean pushesBack =
         directory.spareConnections(host.node()) == 0
             || state.getBacklogPercent() >= SLOWING_BACKLOG_PERCENT;
     if (!(isBehind || pushesBack) || !isInCharge()) {
       copedAtMs = nowMs;
+      sinceMs = nowMs;
+      waitThenMs = waitMs;
     }
     long forMs = nowMs - copedAtMs;
     if (nowMs >= nextPartMs) {
@@ -84,7 +91,11 @@ public final class LeaderOffload {
       offered.forEach(term -> term.handOverTo(0));
       offered.clear();
       if (forMs >= (isBehind ? LASTING_MS : LONG_LASTING_MS)) {
-        offerAPart();
+        // In each second a queue's wait grows by the part of the load that is not carried.
+        double excess = (double) (waitMs - waitThenMs) / Math.max(1, nowMs - sinceMs);
+        offer(LEAST_PART + (1 - LEAST_PART) * Math.clamp(excess, 0, 1));
+        sinceMs = nowMs;
+        waitThenMs = waitMs;
         nextPartMs = nowMs + (isBehind ? BETWEEN_PARTS_MS : LONG_LASTING_MS);
         sparedUntilMs = offered.isEmpty() ? sparedUntilMs : nowMs + SPARED_MS;
       }
@@ -108,7 +119,7 @@ public final class LeaderOffload {
   }
 
   /** Group shards stay, since their members would have to find them again. */
-  private void offerAPart() {
+  private void offer(double part) {
     List<Replica> led =
         replicas.all().stream().filter(it -> it.id().isData() && it.leadership() != null).toList();
     long load = led.stream().mapToLong(it -> Routes.weight(it.route())).sum();
@@ -120,7 +131,7 @@ public final class LeaderOffload {
       seen += weight;
       Leadership term = replica.leadership();
       // Taken evenly from the list, or whole topics would go.
-      if (term == null || PARTS * given >= seen) {
+      if (term == null || given >= part * seen) {
         continue;
       }
       List<Integer> members = Routes.nodes(replica.route().getLeg());
