@@ -304,7 +304,8 @@ public final class Node {
     ownLineage = new OwnLineage(host, replicas);
     lineage = new LineageGate(host, ownLineage, stamps, lifecycle::onSuperseded);
 
-    writeWaits = new WriteWaits(host, calls::takeLongestWriteMs, new LeaderOffload(host, replicas)::onWait);
+    writeWaits =
+        new WriteWaits(host, calls::takeLongestWriteMs, new LeaderOffload(host, replicas)::onWait);
     broker =
         new NodeBroker(
             host,

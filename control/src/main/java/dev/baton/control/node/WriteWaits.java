@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
-/**
- * Puts the worst recent {@link WriteDelays} in this node's state, for operators and moves.
- */
+/** Puts the worst recent {@link WriteDelays} in this node's state, for operators and moves. */
 final class WriteWaits {
   private static final long INTERVAL_MS = 250;
 

@@ -215,7 +215,10 @@ public final class Balancer {
       return;
     }
     boolean allUp = members.stream().allMatch(this::isUp);
-    if (isUrgent && !isAtSeats && queue.takes(Priority.RELIEF, item) && freeADisk(item, members, allUp, placer)) {
+    if (isUrgent
+        && !isAtSeats
+        && queue.takes(Priority.RELIEF, item)
+        && freeADisk(item, members, allUp, placer)) {
       return;
     }
     if (!allUp

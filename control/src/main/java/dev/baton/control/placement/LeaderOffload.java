@@ -16,9 +16,10 @@ import java.util.Optional;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
- * Hands the leads that this node cannot keep up with, and a third of the rest, to members with room. A host can take half of a node's cores at any moment, and its writes wait for
- * 3 s only a few seconds later. So the node acts by itself, as in a drain, and any number of nodes
- * may do so at once. No heir is overloaded in turn, as each takes only what it has room for.
+ * Hands the leads that this node cannot keep up with, and a third of the rest, to members with
+ * room. A host can take half of a node's cores at any moment, and its writes wait for 3 s only a
+ * few seconds later. So the node acts by itself, as in a drain, and any number of nodes may do so
+ * at once. No heir is overloaded in turn, as each takes only what it has room for.
  *
  * <p>The node then says that it is overloaded, and gets no leads back until it stops. See
  * journal/shedding-leads.md.
@@ -76,7 +77,9 @@ public final class LeaderOffload {
     long nowMs = host.scheduler().nowMs();
     NodeState state = directory.nodeState();
     boolean waitsLong = waitMs >= LONG_WAIT_MS || state.getLagMs() >= LONG_LAG_MS;
-    boolean isBehind = waitsLong && (Shortage.of(state, Room.Resource.LOOP) || Shortage.of(state, Room.Resource.LINK));
+    boolean isBehind =
+        waitsLong
+            && (Shortage.of(state, Room.Resource.LOOP) || Shortage.of(state, Room.Resource.LINK));
     boolean pushesBack =
         directory.spareConnections(host.node()) == 0
             || state.getBacklogPercent() >= SLOWING_BACKLOG_PERCENT;

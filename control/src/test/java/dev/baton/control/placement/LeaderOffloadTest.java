@@ -24,7 +24,12 @@ class LeaderOffloadTest {
     realm.settle();
     node.host.directory().setNeighbours(Set.of(2, 3));
 
-    var replicas = new Replicas(node.host, RelaySettings.DEFAULT, LinkResets.REPLICAS_PER_TURN, new ReplicaListener() {});
+    var replicas =
+        new Replicas(
+            node.host,
+            RelaySettings.DEFAULT,
+            LinkResets.REPLICAS_PER_TURN,
+            new ReplicaListener() {});
     var offload = new LeaderOffload(node.host, replicas);
     for (int turn = 0; turn < 200; turn++) {
       realm.scheduler.stall(turnMs);

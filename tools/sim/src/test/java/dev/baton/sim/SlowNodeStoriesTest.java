@@ -470,14 +470,14 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @ParameterizedTest
-  @CsvSource({"30, 20, 35", "90, 0, 0"})
+  @CsvSource({"3, 7, 20, 35", "35, 1, 0, 0"})
   void anOverloadedNodeShedsOnlyWhatItMustAndItsHeirsHaveRoomFor(
-      int heirsPercent, int leastShed, int mostShed) {
+      long heirsTurnMs, long heirsRestMs, int leastShed, int mostShed) {
     startBusy(3, 0, 240);
     Machine overloaded = leader();
     long before = leads(overloaded);
     for (Machine heir : realm.allBut(List.of(overloaded))) {
-      keepWorking(heir, () -> heirsPercent / 10, 10 - heirsPercent / 10);
+      keepWorking(heir, () -> heirsTurnMs, heirsRestMs);
     }
     keepWorking(overloaded, () -> leads(overloaded) > 60 ? 300 : 20, 10);
 

@@ -41,6 +41,10 @@ final class Scenarios {
         "narrow-link",
         "--old 3 --new 3 --partitions 24 --producers 1 --width 24 --rate 660 --history 150 --thin 1 --thin-partitions 1 --link 20 --hold --warm-up 5 --seconds 30");
     ALL.put("tenth", "--rate 150000 --storm 8 " + REAL_HOSTS);
+    ALL.put(
+        "weak-hosts",
+        "--control --old 12 --new 0 --partitions 4800 --producers 8000 --rate 180000 --weak 3 --weak-in CPU --weak-share 0.28 --warm-up 6 --seconds 18 "
+            + REAL_HOSTS);
     ALL.put("weak-source", WEAK_SOURCE);
     ALL.put("weak-way-back", WEAK_SOURCE + " --back");
     ALL.put(

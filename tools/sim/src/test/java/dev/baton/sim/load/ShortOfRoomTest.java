@@ -93,6 +93,12 @@ class ShortOfRoomTest {
   }
 
   @Test
+  void severalNodesThatLoseMostOfTheirCoresAreRelievedAtOnce() {
+    assertHoldsForAFewSeeds(
+        Property.THREE_SECONDS, "weak-hosts --thin 200 --thin-partitions 20 --seconds 8");
+  }
+
+  @Test
   void aSharedDiskCarriesItsLoadWithNoMove() {
     assertHolds(Property.THREE_SECONDS, SHARED_DISK + " --control --seconds 10");
   }
