@@ -14,9 +14,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LeaderOffloadTest {
   @ParameterizedTest
-  @CsvSource({"70, 1200, true", "70, 200, false", "25, 1200, false"})
-  void aNodeIsOverloadedIfItsWritesWaitLongAndItsLoopHasNoRoom(
-      int turnMs, int waitMs, boolean overloaded) {
+  @CsvSource({
+    "70, false, 1200, true",
+    "70, false, 200, false",
+    "25, false, 1200, false",
+    "25, true, 1200, true"
+  })
+  void aNodeIsOverloadedIfItsWritesWaitLongAndItsLoopOrLinkHasNoRoom(
+      int turnMs, boolean outOfPackets, int waitMs, boolean overloaded) {
     var realm = new TestRealm();
     TestNode node = realm.start(1);
     realm.start(2);
@@ -34,6 +39,8 @@ class LeaderOffloadTest {
     for (int turn = 0; turn < 200; turn++) {
       realm.scheduler.stall(turnMs);
       realm.scheduler.runFor(0);
+      var directory = node.host.directory();
+      directory.setNodeState(directory.nodeState().toBuilder().setOutOfPackets(outOfPackets));
       offload.onWait(waitMs);
     }
 
