@@ -24,7 +24,7 @@ Worst waits in the model, in seconds: twelve nodes at 15,000 a second each, of w
 | Cores left | The controller's offload | A third each second | Sized by the wait's growth |
 |---|---|---|---|
 | 22% | 7.3 | 4.2 | 4.6 |
-| 28% | 5.0 | | 2.3. With the other changes to room: 2.9, 2.9, 2.7 |
+| 28% | 5.0 | | 2.3. With later changes to room, three seeds each: 2.9, 2.9, 2.7, and 3.0, 2.2, 3.1 |
 | 20%, on one node | 3.2 | 3.3 | 3.2 |
 
 The first three columns are one seed each. Sizing ended the first 10 s of weakness a second sooner, and did not lower the worst wait.
@@ -32,4 +32,5 @@ The first three columns are one seed each. Sizing ended the first 10 s of weakne
 **What is left.** A client learns of a new leader only from the answer to a request, and that request is in the queue. So the wait at the handoff, about 1.5 s, is paid once more.
 A node with a fifth of its cores cannot keep 3 s that way.
 
-**Wrong guess:** that weak nodes were named too late. They were not named at all, as the one place was taken.
+**Wrong guesses:** that weak nodes were named too late. They were not named at all, as the one place was taken.
+And that only a *full* protocol loop should count. `weak-hosts` then waited 3.8 to 4.3 s, as the client loops starve first.

@@ -77,6 +77,7 @@ public final class LeaderOffload {
     long nowMs = host.scheduler().nowMs();
     NodeState state = directory.nodeState();
     boolean waitsLong = waitMs >= LONG_WAIT_MS || state.getLagMs() >= LONG_LAG_MS;
+    // The loop need not be full: the client loops yield their cores to it, and fill up first.
     boolean isBehind =
         waitsLong
             && (Shortage.of(state, Room.Resource.LOOP) || Shortage.of(state, Room.Resource.LINK));

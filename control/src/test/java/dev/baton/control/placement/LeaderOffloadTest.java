@@ -17,8 +17,8 @@ class LeaderOffloadTest {
   @CsvSource({
     "70, false, 1200, true",
     "70, false, 200, false",
-    "25, false, 1200, false",
-    "25, true, 1200, true"
+    "10, false, 1200, false",
+    "10, true, 1200, true"
   })
   void aNodeIsOverloadedIfItsWritesWaitLongAndItsLoopOrLinkHasNoRoom(
       int turnMs, boolean outOfPackets, int waitMs, boolean overloaded) {
@@ -36,7 +36,7 @@ class LeaderOffloadTest {
             LinkResets.REPLICAS_PER_TURN,
             new ReplicaListener() {});
     var offload = new LeaderOffload(node.host, replicas);
-    for (int turn = 0; turn < 200; turn++) {
+    for (int turn = 0; turn < 10_000 / turnMs; turn++) {
       realm.scheduler.stall(turnMs);
       realm.scheduler.runFor(0);
       var directory = node.host.directory();
