@@ -20,8 +20,8 @@ public final class TransferServer {
   /** Each takes a buffer. The other requests wait, and there is at most one on a connection. */
   private static final int MAX_ANSWERS = 48;
 
-  /** With its headers under a mebibyte, beyond which Netty pools no buffer. */
-  private static final int MAX_PAYLOAD_BYTES = 800 << 10;
+  /** Its room holds a batch of a megabyte, yet is under a mebibyte, so Netty pools it. */
+  private static final int MAX_PAYLOAD_BYTES = 900 << 10;
 
   /** The heap for batches that are larger than a buffer. Any room will do for one more. */
   static final long MAX_OUTGROWN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
