@@ -79,12 +79,16 @@ final class MergePolicy {
 
   private final long fullBytes;
 
-  /** The packs come from oldest to newest. */
-  MergePolicy(List<Usage> packs, DiskSpace space, StorageSettings settings) {
+  /**
+   * The packs come from oldest to newest.
+   *
+   * @param liveBytes of the whole store
+   */
+  MergePolicy(List<Usage> packs, long liveBytes, DiskSpace space, StorageSettings settings) {
     this.packs = packs;
     this.space = space;
     restingBytes = settings.restingBytes();
-    liveBytes = packs.stream().mapToLong(Usage::liveBytes).sum();
+    this.liveBytes = liveBytes;
     deadBytes = packs.stream().mapToLong(Usage::deadBytes).sum();
     isFull = settings.mayRefuseWrites(space);
     spareBytes = Math.max(0, space.freeBytes() - restingBytes - space.reserveBytes());

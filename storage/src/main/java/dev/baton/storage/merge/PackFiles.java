@@ -121,7 +121,7 @@ public final class PackFiles extends Segments {
 
   @Override
   public boolean hasHistoryApart() {
-    return !segmentRuns().isEmpty();
+    return hasSegments();
   }
 
   /** Compression takes most of a write's time. */
@@ -156,7 +156,7 @@ public final class PackFiles extends Segments {
     }
     List<MergePolicy.Usage> live = usage().stream().filter(it -> it.liveBytes() > 0).toList();
     DiskSpace space = folder.space();
-    var policy = new MergePolicy(live, space, settings);
+    var policy = new MergePolicy(live, extents.liveBytes(), space, settings);
     List<MergePolicy.Usage> toRepair =
         live.stream().filter(it -> damaged.contains(it.pack())).toList();
     lacksRoomToRepair = !toRepair.stream().allMatch(policy::fitsInReserve);
@@ -174,8 +174,7 @@ public final class PackFiles extends Segments {
       RunFile first = due.get().inputs().getFirst();
       if (isSegment(first)) {
         // At a start, an older segment would hide a pack.
-        List<Run> runs = segmentRuns().stream().filter(it -> it.file().equals(first)).toList();
-        moveToSegments(runs, compression(), pace);
+        moveToSegments(runOfSegment(first).stream().toList(), compression(), pace);
       } else {
         merge(due.get(), pace);
       }
@@ -243,12 +242,16 @@ public final class PackFiles extends Segments {
             >= (long) BLOCKS_WORTH_A_SEGMENT * settings.blockBytes();
   }
 
+  /** It leaves out whole segments, of which there may be tens of thousands. */
   private List<MergePolicy.Usage> usage() {
     List<MergePolicy.Usage> usage = usageOfPacks();
-    for (Run run : segmentRuns()) {
-      long liveBytes = extents.liveBytes(run.file());
-      long totalBytes = Math.max(liveBytes, run.bytes());
-      usage.add(new MergePolicy.Usage(run.file(), liveBytes, totalBytes, 1, OptionalLong.empty()));
+    for (RunFile file : extents.shrunk()) {
+      Run run = runOfSegment(file).orElse(null);
+      if (run != null) {
+        long liveBytes = extents.liveBytes(file);
+        long totalBytes = Math.max(liveBytes, run.bytes());
+        usage.add(new MergePolicy.Usage(file, liveBytes, totalBytes, 1, OptionalLong.empty()));
+      }
     }
     return usage;
   }
@@ -277,7 +280,7 @@ public final class PackFiles extends Segments {
   private long mergeBytesPerSecond() throws IOException {
     return hasDamagedLayout() || owesRoom(folder.space())
         ? Long.MAX_VALUE
-        : new MergePolicy(usage(), folder.space(), settings).bytesPerSecond();
+        : new MergePolicy(usage(), extents.liveBytes(), folder.space(), settings).bytesPerSecond();
   }
 
   private void delete(MergePolicy.Usage unused, Rest rest) throws IOException {

@@ -1,5 +1,7 @@
 package dev.baton.storage.run;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.run.RangeMap.Range;
 import java.util.HashMap;
@@ -26,7 +28,9 @@ public final class Extents {
   private final SortedMap<PartitionId, RangeMap<Run>> partitions = new TreeMap<>();
   private final Map<RunFile, Use> uses = new HashMap<>();
 
+  private final Set<RunFile> shrunk = new LinkedHashSet<>();
   private final Consumer<RunFile> onUnused;
+  private long liveBytes;
 
   /** The listener hears, under this object's lock, of each file that ceases to be used. */
   Extents(Consumer<RunFile> onUnused) {
@@ -36,6 +40,7 @@ public final class Extents {
   /** Uses the whole of a run, in place of whatever held its offsets. */
   public synchronized void put(Run run) {
     put(run.firstOffset(), run.endOffset(), run);
+    shrunk.remove(run.file());
   }
 
   /** Uses a run in place of the given files, for those of its offsets that they still hold. */
@@ -94,12 +99,23 @@ public final class Extents {
     return use == null ? 0 : Math.max(use.bytes, 1);
   }
 
+  /** The same for all files. */
+  public synchronized long liveBytes() {
+    return liveBytes;
+  }
+
+  /** The used files that have lost offsets since a run of theirs was last put. */
+  public synchronized List<RunFile> shrunk() {
+    return List.copyOf(shrunk);
+  }
+
   synchronized List<Range<Run>> within(PartitionId partition, long from, long to) {
     RangeMap<Run> extents = partitions.get(partition);
     return extents == null ? List.of() : extents.within(from, to);
   }
 
   private void put(long from, long to, Run run) {
+    liveBytes += run.bytesBetween(from, to);
     uses.merge(run.file(), new Use(to - from, run.bytesBetween(from, to)), Use::plus);
     within(run.partition(), from, to).forEach(this::release);
     partitions.computeIfAbsent(run.partition(), _ -> new RangeMap<>()).put(from, to, run);
@@ -108,8 +124,11 @@ public final class Extents {
   private void release(Range<Run> extent) {
     RunFile file = extent.value().file();
     long bytes = extent.value().bytesBetween(extent.from(), extent.to());
+    liveBytes -= bytes;
+    shrunk.add(file);
     if (uses.merge(file, new Use(extent.from() - extent.to(), -bytes), Use::plus).offsets == 0) {
       uses.remove(file);
+      shrunk.remove(file);
       onUnused.accept(file);
     }
   }

@@ -1,5 +1,6 @@
 package dev.baton.storage.segments;
 
+import java.util.Optional;
 import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
@@ -89,9 +90,13 @@ public abstract class Segments extends ReferringFiles {
     return Segment.isSegment(file);
   }
 
-  /** One for each segment, with all that its file has. */
-  protected final synchronized List<Run> segmentRuns() {
-    return byNumber.values().stream().map(Segment::run).toList();
+  /** All that a segment's file has. Gives nothing for any other file, or one that has gone. */
+  protected final synchronized Optional<Run> runOfSegment(RunFile file) {
+    return Optional.ofNullable(byNumber.get(file.number())).map(Segment::run);
+  }
+
+  protected final synchronized boolean hasSegments() {
+    return !byNumber.isEmpty();
   }
 
   protected final boolean hasUnusedSegments() {

@@ -109,7 +109,7 @@ class MergePolicyTest {
   void joinsAndRewritesTakeTurns() {
     var packs = new ArrayList<>(packs(20, MIB));
     packs.set(0, usage(0, 1000 * MIB, FULL));
-    var policy = new MergePolicy(packs, ROOM, settings(FULL, 128 * MIB));
+    var policy = policy(packs, ROOM, settings(FULL, 128 * MIB));
     assertThat(policy.choose(false).orElseThrow().inputs()).containsExactly(Pack.file(0));
     assertThat(policy.choose(true).orElseThrow().inputs()).hasSize(19);
   }
@@ -167,14 +167,18 @@ class MergePolicyTest {
 
   private static List<RunFile> choose(
       List<Usage> packs, DiskSpace space, StorageSettings settings) {
-    return new MergePolicy(packs, space, settings)
+    return policy(packs, space, settings)
         .choose(false)
         .map(Merge::inputs)
         .orElse(List.of());
   }
 
+  private static MergePolicy policy(List<Usage> packs, DiskSpace space, StorageSettings settings) {
+    return new MergePolicy(packs, packs.stream().mapToLong(Usage::liveBytes).sum(), space, settings);
+  }
+
   private static long rate(List<Usage> packs, DiskSpace space) {
-    return new MergePolicy(packs, space, settings(FULL, 1)).bytesPerSecond();
+    return policy(packs, space, settings(FULL, 1)).bytesPerSecond();
   }
 
   private static StorageSettings settings(long fullBytes, long restingBytes) {
