@@ -1,12 +1,12 @@
 package dev.baton.storage.run;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.run.RangeMap.Range;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;

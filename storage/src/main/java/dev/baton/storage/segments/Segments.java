@@ -1,6 +1,5 @@
 package dev.baton.storage.segments;
 
-import java.util.Optional;
 import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
@@ -27,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;

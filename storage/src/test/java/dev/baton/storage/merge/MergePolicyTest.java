@@ -167,14 +167,12 @@ class MergePolicyTest {
 
   private static List<RunFile> choose(
       List<Usage> packs, DiskSpace space, StorageSettings settings) {
-    return policy(packs, space, settings)
-        .choose(false)
-        .map(Merge::inputs)
-        .orElse(List.of());
+    return policy(packs, space, settings).choose(false).map(Merge::inputs).orElse(List.of());
   }
 
   private static MergePolicy policy(List<Usage> packs, DiskSpace space, StorageSettings settings) {
-    return new MergePolicy(packs, packs.stream().mapToLong(Usage::liveBytes).sum(), space, settings);
+    return new MergePolicy(
+        packs, packs.stream().mapToLong(Usage::liveBytes).sum(), space, settings);
   }
 
   private static long rate(List<Usage> packs, DiskSpace space) {
