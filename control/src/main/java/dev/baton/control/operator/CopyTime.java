@@ -13,7 +13,10 @@ import dev.baton.core.proto.Move;
 final class CopyTime {
   // A copy keeps queues short for live writes, and so uses only this much of what a trial finds.
   private static final double LINK_USE = 0.8;
-  private static final double NODE_USE = 0.72;
+  private static final double NODE_USE = 0.75;
+
+  /** Reading, storing and checking a byte take this many times the CPU of sending filler. */
+  private static final double CPU_OF_A_COPY = 3;
 
   /** However much live writes take, a copy gets this much of a resource. */
   private static final double LEAST_USE = 0.05;
@@ -54,12 +57,13 @@ final class CopyTime {
     String limitedBy;
     if (disk > 0) {
       // A byte is received and then stored, and the two may well wait for the same cores.
-      double both = measured.network() == 0 ? disk : 1 / (1 / disk + 1.0 / measured.network());
+      double network = measured.network() == 0 ? Double.POSITIVE_INFINITY : measured.network() / (measured.onOneHost() ? CPU_OF_A_COPY : 1);
+      double both = 1 / (1 / disk + 1 / network);
       node =
           spare(
               NODE_USE * both, WRITES_OF_A_LIVE_BYTE * measured.writes() * replicas * busiestShare);
       limitedBy =
-          measured.network() == 0 || disk < measured.network()
+          disk < network
               ? "the target's disks"
               : "the target's network or cores";
     } else {

@@ -21,6 +21,7 @@ import java.util.function.ToLongFunction;
  * @param linkWasFull whether the link itself was what limited {@code toTarget}
  * @param disks by target node
  * @param network what a target took from the rest of its cluster, in the mean
+ * @param onOneHost whether the targets are, so that their cores were the limit of that
  * @param writes to the partitions that move, during the trial
  * @param peak the most that they took in a minute of the last day, or {@code writes}
  * @param readsPerWrite how many times the source's consumers read what is written
@@ -32,8 +33,7 @@ record Measured(
     long toSource,
     boolean linkWasFull,
     Map<Integer, Long> disks,
-    long network,
-    long writes,
+    long network, boolean onOneHost, long writes,
     long peak,
     double readsPerWrite,
     double compressed) {
@@ -72,8 +72,7 @@ record Measured(
                 .filter(it -> it > 0)
                 .average()
                 .orElse(0),
-        writes,
-        Math.max(writes, byMinute.values().stream().mapToLong(it -> it / 60).max().orElse(0)),
+        directory.nodesOf(move.getTo()).stream().map(NodeInfo::getHost).distinct().count() == 1, writes, Math.max(writes, byMinute.values().stream().mapToLong(it -> it / 60).max().orElse(0)),
         allWrites == 0 ? 0 : sum(sources, TrialResult::getReadRate) / (double) allWrites,
         sampled == 0 || !isScarce
             ? 1

@@ -1,5 +1,7 @@
 package dev.baton.control.operator;
 
+import java.util.Iterator;
+import java.util.List;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.LinkReport;
 import dev.baton.control.trial.Trials;
@@ -18,15 +20,17 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Has a move's nodes try it out. The sources watch their load throughout. Meanwhile the targets
- * first fetch over the link, and then time their disks and their own network while the sources
- * fetch the other way.
+ * Has a move's nodes try it out. While the sources watch their load, the link is tried each way.
+ * The targets then time their disks, and their own network. Trials at one time would slow each
+ * other wherever they share cores.
  */
 record MoveTrial(Host host, Inquiries inquiries, Move move) {
   /** A move of less ends at once on any link, and a load that writes so little fits any. */
   private static final long LEAST_TRIED_BYTES = 1_000_000;
 
   private static final long SPARE_PATIENCE_MS = 2_000;
+
+private record Step(Trial.Part part, String cluster) {}
 
   /**
    * @param onlyIfDistant for a start. Only a distant link can block that, and a near one is not
@@ -51,19 +55,15 @@ record MoveTrial(Host host, Inquiries inquiries, Move move) {
                       Optional.ofNullable(found.get(node))
                           .ifPresent(it -> it.getTriedBuilder().mergeFrom(finding.getTrial())));
       ask(Trial.Part.LOAD, move.getFrom(), roundTripMs, all.part(note));
-      Consumer<Map<Integer, Finding>> network = all.part(note);
-      Consumer<Map<Integer, Finding>> disks =
-          note.andThen(_ -> ask(Trial.Part.NETWORK, move.getTo(), roundTripMs, network));
-      Consumer<Map<Integer, Finding>> back = all.part(note);
-      ask(
-          Trial.Part.LINK,
-          move.getTo(),
-          roundTripMs,
-          note.andThen(
-              _ -> {
-                ask(Trial.Part.DISK, move.getTo(), roundTripMs, disks);
-                ask(Trial.Part.LINK, move.getFrom(), roundTripMs, back);
-              }));
+      var inTurn =
+          List.of(
+              new Step(Trial.Part.LINK, move.getTo()),
+              new Step(Trial.Part.LINK, move.getFrom()),
+              new Step(Trial.Part.DISK, move.getTo()),
+              new Step(Trial.Part.NETWORK, move.getTo()));
+      // Only the link can keep a move from starting.
+      all.partStarted();
+      askInTurn(inTurn.subList(0, onlyIfDistant ? 1 : inTurn.size()).iterator(), roundTripMs, note, all::partDone);
     }
     all.then(
         () -> {
@@ -71,6 +71,16 @@ record MoveTrial(Host host, Inquiries inquiries, Move move) {
           found.forEach((node, count) -> tried.put(node, count.build()));
           done.accept(tried);
         });
+  }
+
+  private void askInTurn(
+      Iterator<Step> steps, int roundTripMs, Consumer<Map<Integer, Finding>> note, Runnable done) {
+    if (steps.hasNext()) {
+      Step step = steps.next();
+      ask(step.part(), step.cluster(), roundTripMs, note.andThen(_ -> askInTurn(steps, roundTripMs, note, done)));
+    } else {
+      done.run();
+    }
   }
 
   private void ask(

@@ -73,6 +73,6 @@ class LoadChecksTest {
 
   private static Measured measured(int roundTripMs, boolean wasFull, long writes, long peak) {
     return new Measured(
-        roundTripMs, 10 * MB, 5 * MB, wasFull, Map.of(1, 50 * MB), 0, writes, peak, 1, 1);
+        roundTripMs, 10 * MB, 5 * MB, wasFull, Map.of(1, 50 * MB), 0, false, writes, peak, 1, 1);
   }
 }

@@ -219,7 +219,7 @@ function showLinkTile() {
   showTile(
     'Link, round trip',
     wait(link.roundTripMs),
-    `${bytes(link.toTarget)}/s out, ${bytes(link.toSource)}/s back`,
+    `→ ${bytes(link.toTarget)}/s ← ${bytes(link.toSource)}/s`,
     link.roundTripMs,
     link.roundTripMs - link.leastRoundTripMs >= LINK_QUEUE_MS,
   );
