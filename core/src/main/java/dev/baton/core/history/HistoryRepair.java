@@ -268,7 +268,7 @@ public final class HistoryRepair {
     reports.update(
         replica,
         flushed && !holed,
-        flushed && !(holed && Holes.precedeLeg(host.store(), replica.state())));
+        !(holed && Holes.precedeLeg(host.store(), replica.state())));
   }
 
   /** Checks one chunk, unless it may be being filled. */
