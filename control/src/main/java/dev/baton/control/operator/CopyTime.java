@@ -57,15 +57,15 @@ final class CopyTime {
     String limitedBy;
     if (disk > 0) {
       // A byte is received and then stored, and the two may well wait for the same cores.
-      double network = measured.network() == 0 ? Double.POSITIVE_INFINITY : measured.network() / (measured.onOneHost() ? CPU_OF_A_COPY : 1);
+      double network =
+          measured.network() == 0
+              ? Double.POSITIVE_INFINITY
+              : measured.network() / (measured.onOneHost() ? CPU_OF_A_COPY : 1);
       double both = 1 / (1 / disk + 1 / network);
       node =
           spare(
               NODE_USE * both, WRITES_OF_A_LIVE_BYTE * measured.writes() * replicas * busiestShare);
-      limitedBy =
-          disk < network
-              ? "the target's disks"
-              : "the target's network or cores";
+      limitedBy = disk < network ? "the target's disks" : "the target's network or cores";
     } else {
       node = (double) (copiedBefore > 0 ? copiedBefore : MoveScope.ASSUMED_COPY_BYTES_PER_SECOND);
       limitedBy = copiedBefore > 0 ? "the rate of the last copy" : "a rate that is only assumed";

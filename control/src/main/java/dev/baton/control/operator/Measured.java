@@ -33,7 +33,9 @@ record Measured(
     long toSource,
     boolean linkWasFull,
     Map<Integer, Long> disks,
-    long network, boolean onOneHost, long writes,
+    long network,
+    boolean onOneHost,
+    long writes,
     long peak,
     double readsPerWrite,
     double compressed) {
@@ -72,7 +74,9 @@ record Measured(
                 .filter(it -> it > 0)
                 .average()
                 .orElse(0),
-        directory.nodesOf(move.getTo()).stream().map(NodeInfo::getHost).distinct().count() == 1, writes, Math.max(writes, byMinute.values().stream().mapToLong(it -> it / 60).max().orElse(0)),
+        directory.nodesOf(move.getTo()).stream().map(NodeInfo::getHost).distinct().count() == 1,
+        writes,
+        Math.max(writes, byMinute.values().stream().mapToLong(it -> it / 60).max().orElse(0)),
         allWrites == 0 ? 0 : sum(sources, TrialResult::getReadRate) / (double) allWrites,
         sampled == 0 || !isScarce
             ? 1

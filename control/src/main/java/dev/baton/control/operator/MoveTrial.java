@@ -1,7 +1,5 @@
 package dev.baton.control.operator;
 
-import java.util.Iterator;
-import java.util.List;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.LinkReport;
 import dev.baton.control.trial.Trials;
@@ -14,6 +12,8 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Trial;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -30,7 +30,7 @@ record MoveTrial(Host host, Inquiries inquiries, Move move) {
 
   private static final long SPARE_PATIENCE_MS = 2_000;
 
-private record Step(Trial.Part part, String cluster) {}
+  private record Step(Trial.Part part, String cluster) {}
 
   /**
    * @param onlyIfDistant for a start. Only a distant link can block that, and a near one is not
@@ -63,7 +63,11 @@ private record Step(Trial.Part part, String cluster) {}
               new Step(Trial.Part.NETWORK, move.getTo()));
       // Only the link can keep a move from starting.
       all.partStarted();
-      askInTurn(inTurn.subList(0, onlyIfDistant ? 1 : inTurn.size()).iterator(), roundTripMs, note, all::partDone);
+      askInTurn(
+          inTurn.subList(0, onlyIfDistant ? 1 : inTurn.size()).iterator(),
+          roundTripMs,
+          note,
+          all::partDone);
     }
     all.then(
         () -> {
@@ -77,7 +81,11 @@ private record Step(Trial.Part part, String cluster) {}
       Iterator<Step> steps, int roundTripMs, Consumer<Map<Integer, Finding>> note, Runnable done) {
     if (steps.hasNext()) {
       Step step = steps.next();
-      ask(step.part(), step.cluster(), roundTripMs, note.andThen(_ -> askInTurn(steps, roundTripMs, note, done)));
+      ask(
+          step.part(),
+          step.cluster(),
+          roundTripMs,
+          note.andThen(_ -> askInTurn(steps, roundTripMs, note, done)));
     } else {
       done.run();
     }

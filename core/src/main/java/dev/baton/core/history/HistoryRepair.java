@@ -266,9 +266,7 @@ public final class HistoryRepair {
     Progress known = progress.get(replica.id());
     boolean flushed = known == null || !known.atRiskInACrash;
     reports.update(
-        replica,
-        flushed && !holed,
-        !(holed && Holes.precedeLeg(host.store(), replica.state())));
+        replica, flushed && !holed, !(holed && Holes.precedeLeg(host.store(), replica.state())));
   }
 
   /** Checks one chunk, unless it may be being filled. */

@@ -105,7 +105,7 @@ public final class HistoryReports {
   /**
    * @param stored whether a crash would leave the store with all that the state lists
    * @param storedEarlierLegs whether it has the history from before the present leg, whatever later
- *     holes it is filling
+   *     holes it is filling
    */
   void update(Replica replica, boolean stored, boolean storedEarlierLegs) {
     Member named = Routes.member(replica.leg(), host.node());
