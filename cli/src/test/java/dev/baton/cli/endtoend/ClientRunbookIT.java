@@ -10,6 +10,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.errors.InconsistentGroupProtocolException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * "With a client's credentials" in docs/coming-from-kafka.md, on a real Kafka with ZooKeeper and
  * ACLs, to which Baton is an ordinary user.
  */
+@Order(1)
 class ClientRunbookIT {
   @RegisterExtension final TestRealm realm = new TestRealm();
   @RegisterExtension final TestKafka kafka = new TestKafka();

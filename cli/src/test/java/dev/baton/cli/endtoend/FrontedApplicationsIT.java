@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.MemberToRemove;
 import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
@@ -94,6 +95,11 @@ class FrontedApplicationsIT {
   @Test
   void afterAHoldKafkaAloneHasEveryRecordAndCommit() throws Exception {
     up(3);
+    // Their denials take more than one round.
+    fronted.create(
+        IntStream.range(0, 600)
+            .mapToObj(it -> grant("u" + it, AclOperation.WRITE, ResourceType.TOPIC, "shop."))
+            .toArray(AclBinding[]::new));
     Set<AclBinding> original = fronted.acls();
     try (var apps = new Applications(fronted)) {
       fronted.adopt();
@@ -125,11 +131,14 @@ class FrontedApplicationsIT {
 
   @Test
   void groupsWithoutMembersMoveAtACommitOrTheReleaseAndALapseIsReported() throws Exception {
-    up(1);
+    up(1, "group.initial.rebalance.delay.ms=3000", "group.max.session.timeout.ms=300000");
     TopicPartition partition = fronted.createTopic("shop.orders", 1).getFirst();
     try (Admin direct = Admin.create(fronted.client("shop", fronted.direct()))) {
       commit(direct, "assigns", partition, 1);
-      commit(direct, "dormant", partition, 2);
+      List<String> dormant = IntStream.range(0, 200).mapToObj(it -> "dormant" + it).toList();
+      for (String group : dormant) {
+        commit(direct, group, partition, 2);
+      }
       fronted.adopt();
       try (Admin baton = Admin.create(fronted.client("shop", fronted.baton()))) {
         assertThat(committed(baton, "assigns", partition)).isOne();
@@ -148,13 +157,17 @@ class FrontedApplicationsIT {
         assertThatThrownBy(() -> fronted.visitOnKafka("assigns", partition.topic(), "classic"))
             .isInstanceOf(InconsistentGroupProtocolException.class);
 
-        commit(direct, "dormant", partition, 6);
+        for (String group : dormant) {
+          commit(direct, group, partition, 6);
+        }
         fronted.cut();
         fronted.releaseAndRetire();
         kafka.killAll();
 
         assertThat(committed(baton, "assigns", partition)).isEqualTo(5);
-        assertThat(committed(baton, "dormant", partition)).isEqualTo(6);
+        for (String group : dormant) {
+          assertThat(committed(baton, group, partition)).isEqualTo(6);
+        }
       }
     }
   }

@@ -150,7 +150,7 @@ final class FrontedKafka {
     Program.await("the status says: " + text, () -> statusText().contains(text));
   }
 
-  String statusText() throws Exception {
+  private String statusText() throws Exception {
     var text = new StringBuilder();
     for (List<String> words : List.of(List.of("status"), List.of("move", "status"))) {
       var line = new ArrayList<Object>(List.of(Program.BATON));

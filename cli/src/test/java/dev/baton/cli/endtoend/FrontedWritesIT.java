@@ -50,7 +50,7 @@ class FrontedWritesIT {
             "--rate=200",
             "--planned",
             "--max-wait=3s",
-            "--read-back",
+            "--read-back=" + fronted.baton(),
             "--ready-file=" + warm,
             "--stop-file=" + stop)) {
       Program.await("the bench is warm", () -> Files.exists(warm) || !bench.process().isAlive());
@@ -136,10 +136,9 @@ class FrontedWritesIT {
 
     assertThat(fronted.write("", fronted.direct(), LEDGER, "forgotten")).isOne();
 
-    fronted.awaitStatus(LEDGER.toString());
-    System.out.println(fronted.statusText());
+    fronted.awaitStatus("Kafka took a direct write");
     assertThat(realm.refusal("move", "report")).contains(LEDGER.toString());
-    assertThat(realm.refusal("move", "release")).contains(LEDGER.toString());
+    assertThat(realm.refusal("move", "release")).contains("Baton lacks those records");
   }
 
   private Node leaderNode() throws Exception {
