@@ -15,8 +15,10 @@ import dev.baton.groups.proto.SourceCall;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
@@ -348,6 +350,61 @@ final class SourceGateTest extends RealmFixture {
     realm.publish();
 
     assertThat(client.await(join).errorCode()).isEqualTo(Errors.MEMBER_ID_REQUIRED.code());
+  }
+
+  @Test
+  void commitsNeverFallWhicheverSideTakesThem() {
+    IntStream.range(0, 40).forEach(seed -> new SourceGateTest().runRandomStory(seed));
+  }
+
+  /** One client commits rising offsets on either side, and reads them on Baton. */
+  private void runRandomStory(int seed) {
+    var random = new Random(seed);
+    long acknowledged = 40;
+    for (long next = 41; next < 80; next++) {
+      if (random.nextInt(3) == 0) {
+        acknowledged = kafka.commit(next) ? next : acknowledged;
+      } else if (underFaults(random, new Connection(anyNode(random)).sendCommit(Member.NONE, next))
+          == Errors.NONE) {
+        acknowledged = next;
+      }
+      var read = underFaults(random, new Connection(anyNode(random)).sendFetch(0));
+      if (read.errorCode() == 0
+          && read.topics().getFirst().partitions().getFirst().errorCode() == 0) {
+        assertThat(read.topics().getFirst().partitions().getFirst().committedOffset())
+            .as("seed %d", seed)
+            .isBetween(acknowledged, next);
+      }
+    }
+    kafka.isDown = false;
+    realm.partitionsDown = false;
+    kafka.leave();
+    handBack();
+    assertThat(kafka.offsets.get(0)).as("seed %d", seed).isGreaterThanOrEqualTo(acknowledged);
+    assertThat(kafka.isHeld()).as("seed %d", seed).isFalse();
+  }
+
+  private <T> T underFaults(Random random, CompletableFuture<T> answer) {
+    for (long stepMs = 1; !answer.isDone(); stepMs = Math.min(stepMs + 1, 200)) {
+      switch (random.nextInt(60)) {
+        case 0 -> shard.handOff(anyNode(random));
+        case 1 -> realm.clock.after(random.nextInt(300), shard.elect(anyNode(random))::close);
+        case 2 -> order(GroupOrder.Kind.HAND_BACK);
+        case 3, 4 -> order(GroupOrder.Kind.ADMIT);
+        case 5 -> kafka.isDown = random.nextInt(3) == 0;
+        case 6 -> realm.partitionsDown = random.nextInt(3) == 0;
+        case 7 -> kafka.join();
+        case 8, 9 -> kafka.leave();
+        case 10 -> anyNode(random).dataDelayMs = 1L + random.nextInt(30);
+        default -> {}
+      }
+      realm.clock.advance(stepMs);
+    }
+    return answer.join();
+  }
+
+  private FakeNode anyNode(Random random) {
+    return realm.serving.get(random.nextInt(realm.serving.size()));
   }
 
   /** The old coordinator is closed in one story, and goes on unaware in another. */
