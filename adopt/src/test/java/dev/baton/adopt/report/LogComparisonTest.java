@@ -44,6 +44,18 @@ class LogComparisonTest {
 
   @ParameterizedTest
   @CsvSource({
+    "abcd ef, ab cd ef,",
+    "ax cd ef, ab cd ef, Kafka and Baton differ at offset 1",
+    ".a aa aa, aa aa aa, 'Baton has offset 0, and Kafka does not'",
+  })
+  void whatIsWrittenBackMayHaveOtherBatchesButLacksNoRecord(
+      String kafka, String baton, String difference) throws InterruptedException {
+    assertThat(compare(kafka, log(baton, 0, END, List.of()), Mode.SAME_RECORDS))
+        .isEqualTo(Optional.ofNullable(difference));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     ".a .. aa, a. aa aa, 2,",
     "aa aa aa, aa .a aa, 2, 'Kafka has offset 2, and Baton does not'",
     ".a aa aa, ax aa aa, 2, Kafka and Baton differ at offset 1",

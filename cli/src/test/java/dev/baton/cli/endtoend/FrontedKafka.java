@@ -79,13 +79,17 @@ final class FrontedKafka {
   }
 
   void grantBatonItsRights() throws Exception {
+    create(batonsRights().toArray(AclBinding[]::new));
+  }
+
+  static List<AclBinding> batonsRights() {
     var acls = new ArrayList<AclBinding>();
     List.of(AclOperation.DESCRIBE_CONFIGS, AclOperation.ALTER, AclOperation.IDEMPOTENT_WRITE)
         .forEach(it -> acls.add(grant("baton", it, ResourceType.CLUSTER, "kafka-cluster")));
     List.of(AclOperation.READ, AclOperation.WRITE, AclOperation.DESCRIBE_CONFIGS)
         .forEach(it -> acls.add(grant("baton", it, ResourceType.TOPIC, "*")));
     acls.add(grant("baton", AclOperation.READ, ResourceType.GROUP, "*"));
-    create(acls.toArray(AclBinding[]::new));
+    return acls;
   }
 
   void create(AclBinding... acls) throws Exception {

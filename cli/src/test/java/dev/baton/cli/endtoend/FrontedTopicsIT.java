@@ -51,7 +51,7 @@ class FrontedTopicsIT {
     fronted.upWithoutLogins(3, "auto.create.topics.enable=true", "log.retention.hours=1000");
     fronted.createTopic("t", 1);
     fronted.adopt();
-    try (Admin baton = Admin.create(fronted.client("shop", fronted.baton()))) {
+    try (Admin baton = Admin.create(fronted.client("shop", realm.bootstrap("new")))) {
       assertThat(configOf(baton, "t", "retention.ms")).isEqualTo("3600000000");
       for (Admin side : List.of(kafka.admin(), baton)) {
         side.createTopics(List.of(new NewTopic("u", 1, (short) 3))).all().get();
@@ -77,7 +77,7 @@ class FrontedTopicsIT {
       Uuid id = idOf(kafka.admin(), "t");
       Program.await("it is copied afresh", () -> id.equals(idOf(baton, "t")));
       fronted.awaitNoProblem();
-      assertThat(values(fronted.baton(), FIRST)).containsExactly("new 0", "new 1");
+      assertThat(values(realm.bootstrap("new"), FIRST)).containsExactly("new 0", "new 1");
 
       fronted.cut();
       baton.createTopics(List.of(new NewTopic("late", 1, (short) 3))).all().get();
@@ -98,7 +98,8 @@ class FrontedTopicsIT {
       realm.baton("retire", "kafka", "--wait");
       kafka.killAll();
       assertThat(writeOnBaton(FIRST, "alone")).isEqualTo(3);
-      assertThat(values(fronted.baton(), FIRST)).containsExactly("new 0", "new 1", "kept", "alone");
+      assertThat(values(realm.bootstrap("new"), FIRST))
+          .containsExactly("new 0", "new 1", "kept", "alone");
       baton.createTopics(List.of(new NewTopic("own", 1, (short) 3))).all().get();
       assertThat(configOf(baton, "own", "retention.ms")).isEqualTo("3600000000");
       fronted.awaitNoProblem();
@@ -118,11 +119,11 @@ class FrontedTopicsIT {
         .get();
     fronted.adopt();
     writeOnBaton(FIRST, "both");
-    kafka.signal(1, "STOP");
-    Program.await("it has left the ISR", () -> seenBy(0).isrNodes().equals(List.of(0)));
-    writeOnBaton(FIRST, "lost");
-    try (Admin baton = Admin.create(fronted.client("shop", fronted.baton()))) {
+    try (Admin baton = Admin.create(fronted.client("shop", realm.bootstrap("new")))) {
       baton.alterConsumerGroupOffsets("g", Map.of(FIRST, new OffsetAndMetadata(1))).all().get();
+      kafka.signal(1, "STOP");
+      Program.await("it has left the ISR", () -> seenBy(0).isrNodes().equals(List.of(0)));
+      writeOnBaton(FIRST, "lost");
       kafka.signal(0, "KILL");
       kafka.signal(1, "CONT");
       Program.await(
@@ -139,13 +140,14 @@ class FrontedTopicsIT {
       kafka.startStopped();
       writeOnKafka(FIRST, "other 1", "other 2");
       fronted.awaitStatus("Kafka has lost records that were copied");
-      assertThat(values(fronted.baton(), FIRST)).containsExactly("both", "lost");
+      assertThat(values(realm.bootstrap("new"), FIRST)).containsExactly("both", "lost");
 
       fronted.leaveBaton();
       fronted.assertCommitsOnKafka("g", Map.of(FIRST, 1L));
       fronted.awaitNoProblem();
       fronted.cut();
-      assertThat(values(fronted.baton(), FIRST)).containsExactly("both", "other 1", "other 2");
+      assertThat(values(realm.bootstrap("new"), FIRST))
+          .containsExactly("both", "other 1", "other 2");
       fronted.releaseAndRetire();
       assertThat(
               baton
@@ -164,11 +166,22 @@ class FrontedTopicsIT {
     fronted.createTopic("t", 1);
     writeOnKafka(FIRST, "gone", "gone", "left");
     kafka.admin().deleteRecords(Map.of(FIRST, RecordsToDelete.beforeOffset(2))).all().get();
-    TopicPartition table = fronted.createTopic("table", 1).getFirst();
-    configure(kafka.admin(), "table", "cleanup.policy", "compact");
-    configure(kafka.admin(), "table", "segment.ms", "100");
-    configure(kafka.admin(), "table", "min.cleanable.dirty.ratio", "0.01");
-    configure(kafka.admin(), "table", "compression.type", "lz4");
+    var table = new TopicPartition("table", 0);
+    Map<String, String> configs =
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            "100",
+            "min.cleanable.dirty.ratio",
+            "0.01",
+            "compression.type",
+            "lz4");
+    kafka
+        .admin()
+        .createTopics(List.of(new NewTopic("table", 1, (short) 3).configs(configs)))
+        .all()
+        .get();
     Program.await(
         "Kafka has cleaned",
         () -> {
@@ -196,7 +209,7 @@ class FrontedTopicsIT {
     assertThat(
             realm.refusal("move", "start", "--from", "kafka", "--to", "new", "--accept", "clients"))
         .contains("writes to ledger");
-    assertThat(values(fronted.baton(), ledger)).containsExactly("committed");
+    assertThat(values(realm.bootstrap("new"), ledger)).containsExactly("committed");
     both.move(
         "start", "--from", "kafka", "--to", "new", "--exclude", "ledger", "--accept", "clients");
     assertThat(realm.refusal("move", "release")).contains("a move of everything");
@@ -204,7 +217,7 @@ class FrontedTopicsIT {
     long last = writeOnBaton(table, "latest");
     realm.baton("move", "report");
     both.move("back");
-    for (String side : List.of(fronted.baton(), fronted.direct())) {
+    for (String side : List.of(realm.bootstrap("new"), fronted.direct())) {
       assertThat(values(side, FIRST)).containsExactly("left", "held");
       assertThat(AdoptedKafka.readCommitted(side, table).getLast().offset()).isEqualTo(last);
     }
@@ -214,8 +227,9 @@ class FrontedTopicsIT {
   @Test
   void aCheckNamesEveryMissingRightAtOnce() throws Exception {
     fronted.upWithAcls(1);
-    fronted.createTopic("t", 1);
-    configure(kafka.admin(), "t", "message.timestamp.type", "LogAppendTime");
+    var stamped =
+        new NewTopic("t", 1, (short) 1).configs(Map.of("message.timestamp.type", "LogAppendTime"));
+    kafka.admin().createTopics(List.of(stamped)).all().get();
     assertThat(refusalOfCheck())
         .contains("--cluster --operation Describe", "--topic '*' --operation Read", "--group '*'");
 
@@ -250,7 +264,7 @@ class FrontedTopicsIT {
   }
 
   private long writeOnBaton(TopicPartition partition, String value) throws Exception {
-    return fronted.write("shop", fronted.baton(), partition, value);
+    return fronted.write("shop", realm.bootstrap("new"), partition, value);
   }
 
   private void writeOnKafka(TopicPartition partition, String... values) throws Exception {

@@ -29,6 +29,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
@@ -80,8 +81,8 @@ class KafkaRunbookIT {
                   oldAddresses,
                   "--to",
                   realm.bootstrap("new"));
-          Admin shop = adminOf("shop");
-          Admin stranger = adminOf("stranger")) {
+          Admin shop = adminOf("shop", oldAddresses);
+          Admin stranger = adminOf("stranger", oldAddresses)) {
         writer.awaitProgress();
         writer.assertAllIsRead(oldAddresses);
         assertThat(
@@ -100,6 +101,56 @@ class KafkaRunbookIT {
     }
   }
 
+  @Test
+  @EnabledIfSystemProperty(named = "baton.adoption", matches = "true")
+  void asAClientBatonHasUsersOfItsOwnAndKafkasAclsUntilKafkaIsLost() throws Exception {
+    var _ = startKafka();
+    kafka.admin().createAcls(FrontedKafka.batonsRights()).all().get();
+    var file = new HashMap<>(login("baton"));
+    file.putAll(Map.of("adopt.as", "client", "adopt.quiet.ms", "500"));
+    kafka.adoptBy(realm, 3, file);
+    for (String user : List.of("shop", "stranger")) {
+      Path secret = Files.writeString(kafka.dir().resolve(user), user + password);
+      realm.baton("user", "add", user, "--password-file", secret);
+    }
+    Program.await("all is copied", () -> realm.status().problems().isEmpty());
+    String baton = realm.bootstrap("new");
+    var atBaton = new HashMap<>(login("shop"));
+    atBaton.put("bootstrap.servers", baton);
+    var committed = Map.of(PARTITIONS.getFirst(), new OffsetAndMetadata(7, "kept"));
+    try (var writer = new CountingWriter(baton, atBaton, PARTITIONS);
+        Admin shop = adminOf("shop", baton);
+        Admin stranger = adminOf("stranger", baton)) {
+      writer.awaitProgress();
+      shop.alterConsumerGroupOffsets("shop.billing", committed).all().get();
+      assertThatThrownBy(() -> stranger.deleteTopics(List.of("shop.orders")).all().get())
+          .hasCauseInstanceOf(AuthorizationException.class);
+      AclBinding grant = allow("stranger", ResourceType.TOPIC);
+      kafka.admin().createAcls(List.of(grant)).all().get();
+      Program.await("it is granted", () -> !stranger.listTopics().names().get().isEmpty());
+      kafka.admin().deleteAcls(List.of(grant.toFilter())).all().get();
+      Program.await("it is revoked", () -> stranger.listTopics().names().get().isEmpty());
+
+      both.move("start", "--from", "kafka", "--to", "new");
+      kafka.killAll();
+      writer.awaitProgress();
+      Program.await(
+          "all have lost it",
+          () ->
+              realm.status().problems().stream()
+                  .anyMatch(it -> it.cause().contains("no node can read")));
+      realm.baton("abandon", "kafka", "--accept-loss");
+      writer.awaitProgress();
+      writer.assertAllIsRead(baton);
+      assertThat(
+              shop.listConsumerGroupOffsets("shop.billing").partitionsToOffsetAndMetadata().get())
+          .isEqualTo(committed);
+      shop.alterConsumerGroupOffsets("shop.later", committed).all().get();
+      Program.await("all is well", () -> realm.status().problems().isEmpty());
+    }
+    realm.assertUnharmed();
+  }
+
   private void assertLedByBaton(CountingWriter writer, boolean isBaton) throws Exception {
     both.awaitLeaders(List.of("shop.orders", "shop.single"), isBaton);
     writer.awaitProgress();
@@ -112,7 +163,7 @@ class KafkaRunbookIT {
         "%s required username=\"broker\" password=\"%s\" user_broker=\"%2$s\";"
             .formatted(PlainLoginModule.class.getName(), password);
     var options = new ArrayList<>(List.of("--controllers", "1", "--dynamic"));
-    for (String user : List.of("broker", "shop", "stranger")) {
+    for (String user : List.of("broker", "baton", "shop", "stranger")) {
       options.addAll(
           List.of(
               "--add-scram",
@@ -182,8 +233,10 @@ class KafkaRunbookIT {
         new AccessControlEntry("User:" + user, "*", AclOperation.ALL, AclPermissionType.ALLOW));
   }
 
-  private Admin adminOf(String user) {
-    return Admin.create(Map.<String, Object>copyOf(login(user)));
+  private Admin adminOf(String user, String bootstrap) {
+    var settings = new HashMap<String, Object>(login(user));
+    settings.put("bootstrap.servers", bootstrap);
+    return Admin.create(settings);
   }
 
   private Map<String, String> login(String user) {

@@ -60,7 +60,7 @@ public final class FreshCopies {
   /** What an operator can do for a broken partition. */
   public static String remedy(Survey.Item item) {
     if (item.route().getUpstream().getFronted()) {
-      return ("to copy its topic afresh, point the applications at Kafka, and run 'baton move start --from %s"
+      return ("to copy its topic afresh, and give up what Kafka lacks, point the applications at Kafka, and run 'baton move start --from %s"
               + " --to kafka' and 'baton move release', which give Kafka the groups' offsets first")
           .formatted(item.route().getLeg().getCluster());
     }

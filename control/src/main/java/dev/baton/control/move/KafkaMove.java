@@ -34,11 +34,12 @@ public record KafkaMove(Move move) {
     if (upstream.getWish().getMoveId() < move.getFirstId()) {
       return Phase.PLANNED;
     }
-    if (upstream.getPhase() == Upstream.Phase.BROKEN) {
+    // A fronted copy is made afresh only after a move to Kafka, which so cannot wait for that.
+    if (upstream.getPhase() == Upstream.Phase.BROKEN && (isToBaton() || !upstream.getFronted())) {
       return Phase.SHADOWING;
     }
-    if (upstream.getPhase() != Upstream.Phase.ADOPTED
-        && upstream.getPhase() != Upstream.Phase.SHADOWING) {
+    if (upstream.getPhase() == Upstream.Phase.PROVED
+        || upstream.getPhase() == Upstream.Phase.RETURNED) {
       return Phase.SEALED;
     }
     if (upstream.getWish().getOnBaton() != isAdopted(route)) {

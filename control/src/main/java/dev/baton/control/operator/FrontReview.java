@@ -87,7 +87,7 @@ record FrontReview(List<Survey.Item> items) {
                                 + " are not copied up to date, and take no writes on Baton"
                                 + firstFault(),
                             "point no application at Baton before they are")),
-            first(it -> it.getPhase() == Upstream.Phase.BROKEN && !it.getDiscarded())
+            first(it -> it.getPhase() == Upstream.Phase.BROKEN)
                 .map(
                     it ->
                         new Problem(
