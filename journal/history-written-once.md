@@ -21,6 +21,7 @@ Earlier builds would overlook the segments, so they wait for level 13. Until the
 
 | Bytes written for a byte that does not compress | In packs | In segments |
 |---|--:|--:|
+| `scripts/measure copy`, as Linux counts | | 1.00, 1.00 |
 | `AgeingTest`, in the copy | | under 1.1 |
 | Each live byte in the day after it, with what expiry rewrites | 2.19 | 2.04 |
 | The files' worst size for a retained byte in that day | 1.12 | 1.09 |

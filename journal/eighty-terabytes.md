@@ -1,0 +1,51 @@
+# 80 TB on test machines
+
+**Problem.** A move of 80 TB had only been calculated, at 14 to 24 hours. A node of 4 TB had run only as sparse files, with no chunks in its state.
+[The manual](../docs/performance.md#80-tb) has the figures, and [another entry](history-written-once.md) the changes that they rest on.
+
+## The counts
+
+| How to shrink a node | Verdict |
+|---|---|
+| Settings for the sizes | Nobody else would want them |
+| A system property | The core reads nothing from its machine |
+| **The job changes six constants in a copy of the build** | Chosen. It fails if one of them is no longer there |
+
+A 1,024th, and not a hundredth, lets three replicas and a move fit in 18 GB. Each file then costs far more than its bytes, so the job's times say little of a true node's.
+
+**What broke.** A `packs` store listed all of its 58,000 new segments after each write, to choose a merge. Stacks of a node under repair showed that. It now looks only at those that have lost records. The gain was not measured.
+
+**What held.** Heaps stayed under 190 MB. A checkpoint is 10 to 15 MB, so it costs a tenth of the journal's 128 MiB, twice. `rationed-copy` does not have that cost: 8 MB/s at the peak, or about 50 minutes.
+Keeping closed chunks' lists out of checkpoints would remove it, and was not built.
+
+**Not traced.** Turns of 0.9 to 2.0 s came while the topic was created and filled, and in repairs, with six nodes on four cores that also ran simulations. Nodes found each other short of CPU then.
+
+## The rate
+
+The disk was used to 85%, which is where a node calls its disk short (`OwnQueues`). So that limit sets the time, and each 1% of the disk is worth 12 minutes.
+
+| The store may write for | In the model's `disk-90`: worst wait | Seconds with waits of over 1 s beside background work |
+|---|--:|---|
+| 85% of the time | 1.2 s | Too few to fail the check |
+| 90% | 1.5 s | 4, which fails it |
+
+90% would give about 7.4 hours, by calculation. It was not kept, as live writes come first.
+
+**Live p99** is 1.25 times the control's where each node has its own disk. Where six nodes copy at 290 MB/s each on the one disk that holds their journals, it is three to four times.
+The pacer lets syncs be 25 ms late for 60% of the time, which keeps waits under a second but not p99 within twice a control of 44 ms. That cause is from the contrast and the code: the syncs were not timed.
+
+## A core's rate
+
+A profile of six nodes that copied JSON to `packs`, in a move of 14 s:
+
+| Share of the CPU | |
+|---|--:|
+| Expanding blocks: once for each check, and once more for each follower that is served | 20% |
+| Compressing, on the leader | 12% |
+| Reading and checksums beside those; writing | 10%; 7% |
+| The transfer loop: the socket, a copy and a checksum at each end | 11% |
+| Protocol loops, mostly cold code of the handoffs and idle work | 23% |
+| Compilers | 14% |
+
+So over a third does not grow with the bytes. A batch of a megabyte outgrew its answer's buffer and was copied twice more, which is mended.
+A leader need not expand for its followers a block that it has just checked. That would save 8%, and was not built.
