@@ -9,7 +9,8 @@ job_regions() {
   baton_local up "$work/realm" --heap "$HEAP" --base-port "$BASE_PORT" --cluster new --nodes "$NEW_NODES" \
     --store packs --own-addresses --link old
   fill_stored_topic
-  start_load move --planned --max-wait "${MAX_WAIT_MS}ms" --topics 1 --partitions 24 --producers 2 \
+  [[ $FAULT != kill ]] || move_options=() # Clients then see errors.
+  start_load move "${move_options[@]}" --max-wait "${MAX_WAIT_MS}ms" --topics 1 --partitions 24 --producers 2 \
     --groups 1 --members 1 --lagging-groups 0 --min-value-bytes 1000 --max-value-bytes 1000 \
     --rate $((link_bytes * LIVE_PERCENT / 100000)) "$@"
 

@@ -32,6 +32,13 @@ public final class MoveOptions {
     @Nullable Size copyRate;
 
     @Option(
+        names = "--link-rate",
+        paramLabel = "SIZE",
+        description =
+            "The most that all nodes together send to the other cluster in a second, each way, as in 500MB. Default: what is spare.")
+    @Nullable Size linkRate;
+
+    @Option(
         names = "--max-wait",
         paramLabel = "TIME",
         description = "Start no handoff while writes on any node wait longer, as in 500ms.")
@@ -47,10 +54,14 @@ public final class MoveOptions {
       if (copyRate != null && copyRate.bytes() < 1) {
         throw new Failure("--copy-rate must be more than zero");
       }
+      if (linkRate != null && linkRate.bytes() < 1) {
+        throw new Failure("--link-rate must be more than zero");
+      }
       return new MoveLimits(
           handoffsPerSecond == null ? 0 : handoffsPerSecond,
           copyRate == null ? 0 : copyRate.bytes(),
-          maxWait == null ? 0 : (int) maxWait.toMillis());
+          maxWait == null ? 0 : (int) maxWait.toMillis(),
+          linkRate == null ? 0 : linkRate.bytes());
     }
   }
 
@@ -109,8 +120,15 @@ public final class MoveOptions {
 
   @Option(
       names = "--copy-first",
-      description = "Copy each partition's history before its writes change cluster, not after.")
+      description =
+          "Copy each partition's history before its writes change cluster. The default between regions, and with --link-rate.")
   boolean copyFirst;
+
+  @Option(
+      names = "--copy-after",
+      description =
+          "Move each partition's writes at once, and copy its history afterwards. The default otherwise.")
+  boolean copyAfter;
 
   @Option(
       names = "--hold",
@@ -135,7 +153,9 @@ public final class MoveOptions {
         copyFirst,
         hold,
         accept.get(),
-        pace.maxWaitMs());
+        pace.maxWaitMs(),
+        pace.linkBytesPerSecond(),
+        copyAfter);
   }
 
   private static List<String> names(String option, @Nullable List<String> globs) {

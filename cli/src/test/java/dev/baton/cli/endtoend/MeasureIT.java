@@ -94,6 +94,27 @@ class MeasureIT {
         .containsPattern("The slow group had [0-9]{4,} messages unread .* passed");
   }
 
+  /** The job itself fails if nodes send a tenth more than their limit. */
+  @Test
+  void movesToAnotherRegionWithinALimitWhileASourceIsKilled() throws Exception {
+    var settings =
+        Map.of(
+            "OLD_NODES", "3",
+            "NEW_NODES", "3",
+            "BACKLOG_MB", "30",
+            "STORED_PARTITIONS", "6",
+            "LINK_RATE", "800000",
+            "FAULT", "kill",
+            "FAULT_AFTER_SECONDS", "8",
+            "HOLD_SECONDS", "2");
+
+    String out = measure(settings, "regions --partitions 4 --rate 50 --warm-up 0s");
+
+    assertThat(out).contains("passed");
+    // These records shrink to a third, and three members need them.
+    assertThat(out).containsPattern("Nodes sent [12]?[0-9](\\.[0-9]+)? MB there for 30 MB");
+  }
+
   @Test
   void timesHandoffsWithFewAndWithManyProducers() throws Exception {
     assertThat(

@@ -51,12 +51,14 @@ final class Moves {
   private final CatalogCopy catalog;
   private final Inquiries inquiries;
   private final NodeAdopter adopter;
+  private final LinkTerms linkTerms;
 
   Moves(Host host, CatalogCopy catalog, Inquiries inquiries, NodeAdopter adopter) {
     this.host = host;
     this.catalog = catalog;
     this.inquiries = inquiries;
     this.adopter = adopter;
+    linkTerms = new LinkTerms(host, catalog);
   }
 
   void plan(MoveRequest request, Consumer<MovePlan> done, Consumer<Reply> failed) {
@@ -175,7 +177,10 @@ final class Moves {
           if (limits.copyBytesPerSecond() > 0) {
             next.setCopyBytesPerSecond(limits.copyBytesPerSecond());
           }
-          write(current, next, done);
+          if (limits.linkBytesPerSecond() > 0) {
+            next.setLinkBytesPerSecond(limits.linkBytesPerSecond());
+          }
+          Replies.then(_ -> write(current, next, done), done).accept(linkTerms.check(next));
         });
   }
 
@@ -211,7 +216,6 @@ final class Moves {
                       partial && request.topics().isEmpty() ? List.of("*") : request.topics())
                   .addAllExcluded(request.exclude())
                   .setPercent(percent)
-                  .setCopyFirst(request.copyFirst())
                   .setHold(request.hold() || current.getHold() || isFronting())
                   .setWritersStopped(isFronting() && request.accept().contains(Risk.CLIENTS))
                   .setIgnoresHealth(request.accept().contains(Risk.HEALTH))
@@ -220,13 +224,17 @@ final class Moves {
                   .setMaxWaitMs(request.maxWaitMs())
                   .setHandoffsPerSecond(request.handoffsPerSecond())
                   .setCopyBytesPerSecond(request.copyBytesPerSecond());
+          linkTerms.choose(request, current, isSame(current, next), next);
           numbered(current, next)
               .setWave(isSame(current, next) ? current.getWave() : hasWaves() ? next.getId() : 0);
           if (next.getHold()) {
             next.setFirstHeldWave(
                 current.getHold() ? MoveScope.firstHeldWave(current) : next.getWave());
           }
-          Reply verdict = validate(next.build());
+          Reply verdict =
+              request.copyFirst() && request.copyAfter()
+                  ? Replies.refused("give only one of --copy-first and --copy-after")
+                  : validate(next.build());
           if (!Replies.isOk(verdict)) {
             failed.accept(verdict);
           } else if (isSame(current, next)) {
@@ -302,7 +310,8 @@ final class Moves {
           "to hold a move or exclude topics, first raise the feature level to "
               + FeatureLevel.FENCES);
     }
-    return catalog.content().checkEnds(move);
+    Reply link = linkTerms.check(move);
+    return Replies.isOk(link) ? catalog.content().checkEnds(move) : link;
   }
 
   private void checkSelection(Move move, Consumer<Reply> done) {
@@ -331,6 +340,7 @@ final class Moves {
     return next.setHandoffsPerSecond(
             (int) lower(current.getHandoffsPerSecond(), next.getHandoffsPerSecond()))
         .setMaxWaitMs((int) lower(current.getMaxWaitMs(), next.getMaxWaitMs()))
+        .setLinkBytesPerSecond(lower(current.getLinkBytesPerSecond(), next.getLinkBytesPerSecond()))
         .setCopyBytesPerSecond(
             lower(current.getCopyBytesPerSecond(), next.getCopyBytesPerSecond()));
   }

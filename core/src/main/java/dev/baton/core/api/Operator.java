@@ -23,6 +23,9 @@ public interface Operator {
    * @param percent the share of the topics' partitions to move
    * @param copyFirst whether history is copied before each seal
    * @param hold whether the source keeps its copies until {@link #releaseMove}
+   * @param linkBytesPerSecond for all that the clusters' nodes send each other, each way
+   * @param copyAfter the opposite of {@code copyFirst}. With neither, history is copied first only
+   *     over a distant or limited link
    */
   record MoveRequest(
       String from,
@@ -35,7 +38,37 @@ public interface Operator {
       boolean copyFirst,
       boolean hold,
       List<Risk> accept,
-      int maxWaitMs) {
+      int maxWaitMs,
+      long linkBytesPerSecond,
+      boolean copyAfter) {
+    public MoveRequest(
+        String from,
+        String to,
+        List<String> topics,
+        List<String> exclude,
+        int handoffsPerSecond,
+        long copyBytesPerSecond,
+        int percent,
+        boolean copyFirst,
+        boolean hold,
+        List<Risk> accept,
+        int maxWaitMs) {
+      this(
+          from,
+          to,
+          topics,
+          exclude,
+          handoffsPerSecond,
+          copyBytesPerSecond,
+          percent,
+          copyFirst,
+          hold,
+          accept,
+          maxWaitMs,
+          0,
+          false);
+    }
+
     public MoveRequest(
         String from,
         String to,
@@ -92,7 +125,12 @@ public interface Operator {
   record RecoverRequest(boolean acceptLoss, List<Integer> stopped) {}
 
   /** Zero leaves a limit as it is. */
-  record MoveLimits(int handoffsPerSecond, long copyBytesPerSecond, int maxWaitMs) {}
+  record MoveLimits(
+      int handoffsPerSecond, long copyBytesPerSecond, int maxWaitMs, long linkBytesPerSecond) {
+    public MoveLimits(int handoffsPerSecond, long copyBytesPerSecond, int maxWaitMs) {
+      this(handoffsPerSecond, copyBytesPerSecond, maxWaitMs, 0);
+    }
+  }
 
   /**
    * Starts this node's cluster, once, on the nodes that are connected now. Only the cluster's first

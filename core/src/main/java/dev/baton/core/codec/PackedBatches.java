@@ -30,6 +30,7 @@ public final class PackedBatches {
   private ByteBuffer bytes;
   private int size;
   private boolean takesBlocks;
+  private boolean wantsCompression;
   private IntPredicate mayOutgrow = _ -> true;
 
   private PackedBatches(ByteBuffer bytes) {
@@ -87,6 +88,15 @@ public final class PackedBatches {
 
   public boolean takesBlocks() {
     return takesBlocks;
+  }
+
+  /** Whether blocks that lie plain in the sender's files are to be compressed. */
+  public void setWantsCompression(boolean wants) {
+    wantsCompression = wants;
+  }
+
+  public boolean wantsCompression() {
+    return wantsCompression;
   }
 
   public boolean holdsBlocks() {

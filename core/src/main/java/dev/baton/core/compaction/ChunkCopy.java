@@ -55,7 +55,6 @@ record ChunkCopy(
                 replica,
                 key(),
                 TransferRequest.newBuilder().setOffset(from).setMaxBytes(bytes),
-                0,
                 batches -> {
                   long got = batches.payloadBytes();
                   ifWanted(() -> add(batches, from, chunk.getEndOffset()));

@@ -46,8 +46,9 @@ public final class Allowance {
     stepLater();
   }
 
-  public void stopWaiting(Runnable action) {
-    waiters.remove(action);
+  /** Returns whether it was still waiting. */
+  public boolean stopWaiting(Runnable action) {
+    return waiters.remove(action);
   }
 
   public boolean isAwaited() {

@@ -31,12 +31,20 @@ public final class SpareRate {
   /** With no queue, a rate has doubled this long after its last fall. */
   private static final double FIRST_DOUBLING_MS = 2_000;
 
+  /** On a long link, after so many delays of the feedback. It then overshoots by a few percent. */
+  private static final double FEEDBACKS_TO_DOUBLE = 11;
+
   /** A rate that nothing uses has not been shown to be spare. */
   private static final double KEPT_WHILE_UNUSED = 0.95;
 
   private final double leastBytesPerSecond;
   private final double firstBytesPerSecond;
+  private final boolean fillsAtOnce;
   private double bytesPerSecond;
+
+  /** For the queue that stands now. */
+  private boolean hasFallen;
+
   private int lastQueuePercent;
   private double used;
   private double live;
@@ -50,6 +58,15 @@ public final class SpareRate {
    * @param firstBytesPerSecond where new work starts, if there is no queue at all
    */
   public SpareRate(double leastBytesPerSecond, double firstBytesPerSecond) {
+    this(leastBytesPerSecond, firstBytesPerSecond, false);
+  }
+
+  /**
+   * @param fillsAtOnce the least excess makes a long queue before the rate can fall, as on a long
+   *     link. So the length of a queue counts only once it has outlasted a fall
+   */
+  public SpareRate(double leastBytesPerSecond, double firstBytesPerSecond, boolean fillsAtOnce) {
+    this.fillsAtOnce = fillsAtOnce;
     this.leastBytesPerSecond = leastBytesPerSecond;
     this.firstBytesPerSecond = firstBytesPerSecond;
     bytesPerSecond = firstBytesPerSecond;
@@ -86,6 +103,11 @@ public final class SpareRate {
    */
   public void onInterval(int queuePercent, long feedbackMs, long doublingMs, boolean heldBack) {
     sinceFallMs += INTERVAL_MS;
+    if (fillsAtOnce && queuePercent >= 100 && lastQueuePercent < 100) {
+      // A burst of clients' packets, or a late heartbeat, is gone by the next interval.
+      lastQueuePercent = 100;
+      return;
+    }
     if (queuePercent >= 100) {
       calmForMs = 0;
       // A queue that shrinks shows that the rate is low enough.
@@ -93,11 +115,14 @@ public final class SpareRate {
         sinceFallMs = 0;
         // Work in large steps may seem to use nothing between them.
         double inUse = Math.clamp(used, bytesPerSecond / 2, bytesPerSecond);
-        bytesPerSecond = (heldBack ? bytesPerSecond : inUse) * kept(queuePercent);
+        double kept = fillsAtOnce && !hasFallen ? MOST_KEPT : kept(queuePercent);
+        bytesPerSecond = (heldBack ? bytesPerSecond : inUse) * kept;
+        hasFallen = true;
       }
     } else {
       calmForMs += INTERVAL_MS;
-      double risen = bytesPerSecond * rise(queuePercent, doublingMs);
+      hasFallen = false;
+      double risen = bytesPerSecond * rise(queuePercent, feedbackMs, doublingMs);
       double shownSpare = Math.max(firstBytesPerSecond * (100 - queuePercent) / 100, 2 * used);
       bytesPerSecond =
           heldBack
@@ -116,9 +141,10 @@ public final class SpareRate {
     return MOST_KEPT - beyond * (MOST_KEPT - LEAST_KEPT);
   }
 
-  private double rise(int queuePercent, long doublingMs) {
+  private double rise(int queuePercent, long feedbackMs, long doublingMs) {
+    double firstDoublingMs = fillsAtOnce ? FEEDBACKS_TO_DOUBLE * feedbackMs : FIRST_DOUBLING_MS;
     double doublingsPerMs =
-        Math.min(2 * calmForMs / (FIRST_DOUBLING_MS * FIRST_DOUBLING_MS), 1.0 / doublingMs);
+        Math.min(2 * calmForMs / (firstDoublingMs * firstDoublingMs), 1.0 / doublingMs);
     return StrictMath.pow(2, doublingsPerMs * INTERVAL_MS * (100 - queuePercent) / 100);
   }
 }

@@ -114,7 +114,6 @@ public final class BatchCopies {
               .setOffset(hole.offset())
               .setMaxBytes(question.offset() < 0 ? READ_BYTES : 1)
               .setUrgent(true),
-          0,
           batches -> {
             // The state may have changed meanwhile, and no longer list those offsets.
             Verifier.Hole now = firstHole(replica, question.offset());

@@ -3,6 +3,7 @@ package dev.baton.core.history;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.flow.Allowance;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Meter;
@@ -40,12 +41,18 @@ import org.jspecify.annotations.Nullable;
  * no partition waits for go to those under way, so that a large one is not left to one connection.
  *
  * <p>A read needs room at this node, on the way ({@link CopyLinks}) and at the holder, which
- * answers when it has some. Only history that is down to its last copy waits for none of them.
+ * answers when it has some. Only history that is down to its last copy waits for none of them, but
+ * even that keeps within an operator's limit on the link between clusters.
  */
 final class Copier {
   private static final int READ_BYTES = 1 << 20;
   private static final int READS_AT_ONCE = 12;
   private static final long RETRY_MS = 500;
+
+  /**
+   * An answer from far is paced, and lasts this long, so the round trip between two costs little.
+   */
+  private static final long FAR_READ_MS = 700;
 
   /** A holder that has not answered for this long has reads enough. */
   private static final long LATE_MS = 1_000;
@@ -53,7 +60,7 @@ final class Copier {
   /** One pass over a replica's holes. {@code passedOver} marks those that no holder could fill. */
   private record Job(
       Replica replica,
-      int skip,
+      HolderOrder holders,
       RecentHoles recent,
       boolean onlyRecent,
       Map<PartitionId, Long> passedOver,
@@ -71,7 +78,9 @@ final class Copier {
   private final BackgroundPacer.Flow copies;
   private final CopyLinks links;
   private final Shortfalls shortfalls;
+  private final KeptReads keptReads;
   private final Runnable onNoRoom;
+  private final Runnable wake = this::next;
   private final Meter copied = new Meter();
   private final Meter copiedFirst = new Meter();
   private final Map<CopyNeed, JobsBySource> waiting = new EnumMap<>(CopyNeed.class);
@@ -104,6 +113,8 @@ final class Copier {
     this.copies = pacer.flow(BackgroundPacer.Work.COPY, limits::bytesPerSecond, this::next);
     this.links = new CopyLinks(host, this::next);
     this.shortfalls = new Shortfalls(host);
+    this.keptReads = new KeptReads(host);
+    peers.onFetchedFromFar(keptReads::onRead);
     largeAnswerBytes = host.scheduler().scale().ofTraffic(READ_BYTES);
     for (CopyNeed need : CopyNeed.values()) {
       waiting.put(need, new JobsBySource());
@@ -112,6 +123,13 @@ final class Copier {
 
   void onInterval() {
     links.onInterval(largeAnswerBytes);
+    for (int source : readsBySource.keySet()) {
+      if (host.peers().clusterLinks().isFar(source)) {
+        // The rate holds back an answer that is under way, as it does a read that waits.
+        links.from(source).allows();
+        peers.pace(source, links.bytesPerSecondFrom(source));
+      }
+    }
   }
 
   Meter copied() {
@@ -134,18 +152,21 @@ final class Copier {
       boolean onlyRecent,
       ObjLongConsumer<PartitionId> onAdded,
       Runnable done) {
-    enqueue(
+    var job =
         new Job(
             replica,
-            skip,
+            new HolderOrder(host, replica, skip),
             recent,
             onlyRecent,
             new HashMap<>(0),
             new HashSet<>(0),
             new SideCopies(),
             onAdded,
-            done),
-        false);
+            done);
+    if (skip == 0 && !onlyRecent) {
+      keptReads.begin(replica, (hole, batches) -> add(job, hole, batches));
+    }
+    enqueue(job, false);
     next();
   }
 
@@ -174,14 +195,28 @@ final class Copier {
   }
 
   private int sourceOf(Job job) {
-    return peers.firstHolder(job.replica(), job.skip());
+    return job.holders().first();
+  }
+
+  private boolean isPaused(Job job) {
+    return isPausedByOperator(job) || waitsForLeader(job);
+  }
+
+  /** A leader that has lost its lead leaves the link to its successor, as any follower does. */
+  private boolean waitsForLeader(Job job) {
+    return job.replica().leadership() == null
+        && !job.replica().leaderHasHistory()
+        && job.holders().isFirstFar()
+        && job.recent().next() == null
+        && needOf(job) != CopyNeed.LAST_COPY
+        && nextHole(job) != null;
   }
 
   /**
    * A pause can last for days, so it holds only while each former member says that it has all the
    * history. A holder that is being drained or removed may be waiting for the release.
    */
-  private boolean isPaused(Job job) {
+  private boolean isPausedByOperator(Job job) {
     Route route = job.replica().route();
     return limits.isPaused(route)
         && Routes.formerNodes(route).stream().noneMatch(host.directory()::isDraining)
@@ -216,6 +251,7 @@ final class Copier {
     Verifier.Hole hole = nextHole(job);
     if (hole == null) {
       job.sideCopies().endAll();
+      keptReads.end(job.replica());
       job.passedOver().forEach((key, end) -> shortfalls.onFailedTry(job.replica(), key, end));
       if ((job.onlyRecent() || !job.passedOver().isEmpty()) && !job.copiedTo().isEmpty()) {
         // The flush that follows the last hole may never come.
@@ -235,6 +271,11 @@ final class Copier {
 
   /** If not, {@link #next} runs again when that may have changed. */
   private boolean mayRead(CopyNeed need, int source) {
+    Allowance limit = links.limitFrom(source);
+    if (limit.room() == 0) {
+      limit.whenRoom(wake);
+      return false;
+    }
     if (need == CopyNeed.LAST_COPY) {
       return true;
     }
@@ -274,6 +315,7 @@ final class Copier {
   private void resume() {
     var resumed = new ArrayList<Job>();
     paused.removeIf(job -> !isPaused(job) && resumed.add(job));
+    resumed.forEach(job -> job.holders().askNearAgain());
     resumed.forEach(job -> enqueue(job, false));
     if (!paused.isEmpty()) {
       retryLater();
@@ -286,7 +328,9 @@ final class Copier {
         .ifPresent(copy -> sideCopies.add(new Waiting(job, copy)));
     boolean isRecent = job.recent().next() != null;
     // Finishing one partition before starting another releases the source sooner.
-    fetch(job, hole, batches -> store(job, hole, isRecent, batches), () -> enqueue(job, true));
+    List<Integer> asked = job.holders().next();
+    fetch(
+        job, hole, batches -> store(job, hole, isRecent, asked, batches), () -> enqueue(job, true));
   }
 
   /** Returns whether it is worth calling again. */
@@ -321,35 +365,48 @@ final class Copier {
     int source = sourceOf(job);
     boolean isUrgent = needOf(job) == CopyNeed.LAST_COPY;
     List<BackgroundPacer.Flow> flows = isUrgent ? List.of() : List.of(copies, links.from(source));
+    boolean isFar = host.peers().clusterLinks().isFar(source);
+    int fullBytes = host.scheduler().scale().ofTraffic(READ_BYTES);
+    long rate = links.bytesPerSecondFrom(source);
     int askedBytes =
-        flows.stream()
-            .mapToInt(flow -> flow.stepBytes(READ_BYTES))
-            .min()
-            .orElse(host.scheduler().scale().ofTraffic(READ_BYTES));
-    long deposit = Math.min(Math.max(askedBytes, largeAnswerBytes), hole.history().bytes());
+        isFar && !isUrgent
+            ? Math.clamp(
+                Math.min(rate * FAR_READ_MS / 1000, (long) copies.bytesIn(FAR_READ_MS)),
+                1,
+                fullBytes)
+            : flows.stream().mapToInt(flow -> flow.stepBytes(READ_BYTES)).min().orElse(fullBytes);
+    // Over a narrow link, two large batches that came side by side would come at twice the rate.
+    long expectedBytes = Math.max(isFar ? fullBytes : askedBytes, largeAnswerBytes);
+    long deposit = Math.min(expectedBytes, hole.history().bytes());
     flows.forEach(flow -> flow.spend(deposit));
+    Allowance limit = links.limitFrom(source);
+    limit.spend(deposit);
     reading++;
     Long beganAtMs = host.scheduler().nowMs();
     Deque<Long> reads = readsBySource.computeIfAbsent(source, _ -> new ArrayDeque<>());
     reads.add(beganAtMs);
     peers.fetchPacked(
-        job.replica(),
+        job.holders().next(),
         hole.history().key(),
         TransferRequest.newBuilder()
             .setOffset(hole.offset())
             .setMaxBytes(askedBytes)
-            .setTakesBlocks(host.store().takesBlocks())
+            .setTakesBlocks(isFar || host.store().takesBlocks())
+            .setCompress(isFar)
             .setUrgent(isUrgent)
-            .setBytesPerSecond(isUrgent ? 0 : (long) links.from(source).bytesIn(1_000)),
-        job.skip(),
+            .setBytesPerSecond(isUrgent ? 0 : rate),
         batches -> {
           reads.remove(beganAtMs);
           if (reads.isEmpty()) {
             readsBySource.remove(source);
           }
           long bytes = batches.payloadBytes();
-          flows.forEach(flow -> flow.spend(bytes - deposit));
-          largeAnswerBytes = Math.max(bytes > askedBytes ? bytes : 0, largeAnswerBytes / 2);
+          long sentBytes = batches.bytes().remaining();
+          flows.forEach(flow -> flow.spend((flow == copies ? bytes : sentBytes) - deposit));
+          limit.spend(sentBytes - deposit);
+          if (bytes > 0) {
+            largeAnswerBytes = Math.max(bytes > askedBytes ? bytes : 0, largeAnswerBytes / 2);
+          }
           store.accept(batches);
           host.store()
               .whenRoom(
@@ -384,7 +441,8 @@ final class Copier {
         .orElse(hole.history());
   }
 
-  private void store(Job job, Verifier.Hole hole, boolean isRecent, PackedBatches batches) {
+  private void store(
+      Job job, Verifier.Hole hole, boolean isRecent, List<Integer> asked, PackedBatches batches) {
     History history = historyOf(job, hole);
     if (batches.isEmpty()) {
       long chunkEnd =
@@ -393,6 +451,9 @@ final class Copier {
               .filter(end -> end > hole.offset())
               .findFirst()
               .orElse(history.endOffset());
+      if (job.holders().crossAfter(asked, chunkEnd)) {
+        return;
+      }
       if (isRecent) {
         job.recent().passOver(chunkEnd);
       } else {
@@ -402,6 +463,7 @@ final class Copier {
       shortfalls.onCopied(history.key());
     }
     add(job, hole, batches);
+    job.holders().onReached(host.store().firstMissing(history.key(), hole.offset()));
   }
 
   private void add(Job job, Verifier.Hole hole, PackedBatches batches) {

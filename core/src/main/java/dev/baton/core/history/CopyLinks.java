@@ -1,6 +1,8 @@
 package dev.baton.core.history;
 
+import dev.baton.core.flow.Allowance;
 import dev.baton.core.leg.Host;
+import dev.baton.core.peer.ClusterLink;
 import dev.baton.core.peer.Link;
 import dev.baton.core.peer.WayQueue;
 import java.util.HashMap;
@@ -10,6 +12,9 @@ import java.util.stream.Stream;
 
 /** Paces this node's copies by the {@link WayQueue} from each cluster. */
 final class CopyLinks {
+  /** Answers make up for the pauses between them. The next is asked for only within the limit. */
+  private static final double AHEAD_OF_LIMIT = 1.25;
+
   private static final double MAX_ANSWER_MS = 2_000;
 
   /** A holder's round trips count for this long after it was last wanted. */
@@ -30,11 +35,13 @@ final class CopyLinks {
 
   private final Host host;
   private final Runnable wake;
+  private final Allowance unlimited;
   private final Map<String, Way> ways = new HashMap<>();
 
   CopyLinks(Host host, Runnable wake) {
     this.host = host;
     this.wake = wake;
+    unlimited = new Allowance(host.scheduler());
   }
 
   /** The flow for reads from a holder. It is shared with the other nodes of that cluster. */
@@ -48,7 +55,20 @@ final class CopyLinks {
     return way.flow;
   }
 
-  /** An answer that is under way keeps its rate, so large ones make the feedback slower. */
+  /** This node's share of an operator's limit on the link to the holder's cluster. */
+  Allowance limitFrom(int holder) {
+    ClusterLink link = host.peers().clusterLinks().with(holder);
+    return link == null ? unlimited : link.copies();
+  }
+
+  /** The rate at which a large answer is to be sent. */
+  long bytesPerSecondFrom(int holder) {
+    double limit =
+        AHEAD_OF_LIMIT * limitFrom(holder).bytesPerSecond() / host.scheduler().scale().traffic();
+    return (long) Math.min(from(holder).bytesIn(1_000), limit);
+  }
+
+  /** An answer from near keeps its first rate, so large ones make the feedback slower. */
   void onInterval(long answerBytes) {
     long nowMs = host.scheduler().nowMs();
     for (Way way : ways.values()) {
@@ -59,7 +79,8 @@ final class CopyLinks {
               .filter(holder -> !host.peers().isSilent(holder))
               .flatMap(holder -> Stream.ofNullable(host.directory().link(holder)));
       var queue = WayQueue.of(host.directory(), links, true, !way.wantedAtMs.isEmpty(), nowMs);
-      long answerMs = (long) Math.min(answerBytes / way.flow.bytesIn(1), MAX_ANSWER_MS);
+      boolean isFar = way.wantedAtMs.keySet().stream().anyMatch(host.peers().clusterLinks()::isFar);
+      long answerMs = isFar ? 0 : (long) Math.min(answerBytes / way.flow.bytesIn(1), MAX_ANSWER_MS);
       way.pacer.onInterval(queue.percent(), queue.feedbackMs() + answerMs / 2, 0);
     }
   }

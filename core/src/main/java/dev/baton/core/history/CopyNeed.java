@@ -16,6 +16,8 @@ enum CopyNeed {
   /** It has all its copies, and only changes place. */
   PLANNED;
 
+  private static final long MISSED_AFTER_MS = 3_000;
+
   static CopyNeed of(Host host, Replica replica) {
     Route route = replica.route();
     if (!replica.mayTakePart() || host.routes().formerHoldersAreUp(route)) {
@@ -34,6 +36,17 @@ enum CopyNeed {
                         || (Routes.formerNodes(route).contains(node)
                             && holders.hasEarlierLegs(route, node)))
             .count();
-    return liveCopies > 1 ? REPAIR : LAST_COPY;
+    long stalled = Routes.formerNodes(route).stream().filter(it -> isStalled(host, it)).count();
+    return liveCopies + stalled > 1 ? REPAIR : LAST_COPY;
+  }
+
+  /**
+   * A full link makes the nodes beyond it seem down for moments, and a copy that waited for nothing
+   * would fill it further.
+   */
+  private static boolean isStalled(Host host, int node) {
+    return host.peers().clusterLinks().isFar(node)
+        && !host.directory().isUp(node)
+        && host.directory().downForMs(node) < MISSED_AFTER_MS;
   }
 }

@@ -7,6 +7,7 @@ import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Routes;
@@ -24,12 +25,12 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.TransferRequest;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -62,6 +63,8 @@ public final class HistoryPeers {
   private final Host host;
   private final Transfers transfers;
   private final PeerReads reads;
+  private final LinkReads<HistoryReply> linkReads;
+  private final LinkReads<PackedBatches> linkCopies;
   private final Set<AskedDigest> digests = new LinkedHashSet<>();
 
   /** The host bounds the transfers that it asks to have served. */
@@ -77,6 +80,7 @@ public final class HistoryPeers {
   private ToLongFunction<PartitionId> stoodInFrom = _ -> 0;
   private StoredCheck isStored = (_, _, _, done) -> done.accept(false);
   private Predicate<PartitionId> isCompacted = _ -> false;
+  private BiConsumer<PartitionId, List<Batch>> onFetchedFromFar = (_, _) -> {};
   private final PendingReplies<HistoryReply> replies = new PendingReplies<>(NOTHING);
   private final PendingReplies<PackedBatches> transferred = new PendingReplies<>(NO_BATCHES);
 
@@ -84,6 +88,8 @@ public final class HistoryPeers {
     this.served = new PacedQueue(pacer, BackgroundPacer.Work.SERVING, Integer.MAX_VALUE);
     this.host = host;
     this.transfers = transfers;
+    this.linkReads = LinkReads.forConsumers(host);
+    this.linkCopies = LinkReads.forCopies(host);
     this.heapBytes = heapBytes;
     this.reads = new PeerReads(host, heapBytes / HEAP_DIVISOR, this::readStore);
     this.searches =
@@ -98,13 +104,21 @@ public final class HistoryPeers {
       Replica replica, PartitionId key, long offset, int maxBytes, Consumer<List<Batch>> done) {
     var request = HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes);
     fetchFrom(
-        holders(replica),
+        HolderOrder.all(host, replica),
         key,
         request.setUrgent(key.isScheduleLane()),
         reply -> done.accept(reply.getBatchesList()));
   }
 
-  /** The same for a node with no replica, which asks the leader and then the other members. */
+  /** Names what sees the batches that a {@link #fetch} has brought over a scarce link. */
+  void onFetchedFromFar(BiConsumer<PartitionId, List<Batch>> listener) {
+    onFetchedFromFar = listener;
+  }
+
+  /**
+   * The same as a fetch for a node with no replica, which asks the leader and then the other
+   * members.
+   */
   void fetchFromLeader(
       PartitionId partition,
       long offset,
@@ -124,23 +138,26 @@ public final class HistoryPeers {
   }
 
   private void fetchFrom(
-      Set<Integer> holders,
+      Collection<Integer> holders,
       PartitionId key,
       HistoryRequest.Builder request,
       Consumer<HistoryReply> done) {
     askInTurn(
         holders.iterator(),
         (node, answer) ->
-            askOnLink(
+            linkReads.read(
                 node,
-                key,
-                request,
-                reply ->
-                    answer.accept(
-                        reply.toBuilder()
-                            .clearBatches()
-                            .addAllBatches(Digests.intactPrefix(reply.getBatchesList()))
-                            .build())),
+                request.getUrgent(),
+                reply -> askIfUp(node, key, request, reply),
+                reply -> {
+                  List<Batch> intact = Digests.intactPrefix(reply.getBatchesList());
+                  if (!intact.isEmpty()
+                      && !request.getForConsumer()
+                      && host.peers().clusterLinks().isFar(node)) {
+                    onFetchedFromFar.accept(key, intact);
+                  }
+                  answer.accept(reply.toBuilder().clearBatches().addAllBatches(intact).build());
+                }),
         reply -> reply.getBatchesCount() > 0,
         NOTHING,
         done);
@@ -151,20 +168,42 @@ public final class HistoryPeers {
    *
    * @param request has the offset and the size. With blocks, the answer is good only for {@link
    *     RecordStore#addCopied}
-   * @param skip how many holders to pass over at first, because their copies failed a check
    */
   public void fetchPacked(
       Replica replica,
       PartitionId key,
       TransferRequest.Builder request,
-      int skip,
       Consumer<PackedBatches> done) {
     askInTurn(
-        holders(replica, skip).iterator(),
+        HolderOrder.all(host, replica).iterator(),
+        (node, answer) ->
+            linkCopies.read(
+                node, request.getUrgent(), got -> transfer(node, key, request, got), answer),
+        batches -> !batches.isEmpty(),
+        NO_BATCHES,
+        done);
+  }
+
+  /** The same from these holders, for a caller that keeps within the link's limit by itself. */
+  void fetchPacked(
+      List<Integer> holders,
+      PartitionId key,
+      TransferRequest.Builder request,
+      Consumer<PackedBatches> done) {
+    askInTurn(
+        holders.iterator(),
         (node, answer) -> transfer(node, key, request, answer),
         batches -> !batches.isEmpty(),
         NO_BATCHES,
         done);
+  }
+
+  /** Changes the rate of the answers that are on their way from a node, if its build can. */
+  void pace(int node, long bytesPerSecond) {
+    NodeInfo info = host.directory().info(node);
+    if (info != null && info.getMaxFeatureLevel() >= FeatureLevel.LINK_LIMIT) {
+      transfers.pace(info.getPeerAddress(), bytesPerSecond);
+    }
   }
 
   /** See {@link Broker#readByTime}. */
@@ -278,11 +317,6 @@ public final class HistoryPeers {
     return Math.max(heapBytes / 4 / (16 << 20), 1);
   }
 
-  /** The node that a fetch would ask first, or zero. */
-  int firstHolder(Replica replica, int skip) {
-    return holders(replica, skip).stream().filter(host.directory()::isUp).findFirst().orElse(0);
-  }
-
   /** Finds out whether some other holder has a copy of the chunk with the right digest. */
   void findGoodCopy(Replica replica, PartitionId key, Chunk chunk, Consumer<Boolean> found) {
     var request =
@@ -290,7 +324,7 @@ public final class HistoryPeers {
             .setOffset(chunk.getFirstOffset())
             .setDigestTo(chunk.getEndOffset());
     askInTurn(
-        holders(replica).iterator(),
+        HolderOrder.all(host, replica).iterator(),
         (node, answer) -> askOnLink(node, key, request, answer),
         reply -> reply.hasDigest() && reply.getDigest() == chunk.getDigest(),
         NOTHING,
@@ -304,6 +338,7 @@ public final class HistoryPeers {
     }
     var key = PartitionId.unpack(request.getPartition());
     answer.setTakesBlocks(request.getTakesBlocks());
+    answer.setWantsCompression(request.getCompress());
     if (request.getUrgent()) {
       host.store().read(key, request.getOffset(), request.getMaxBytes(), answer, done);
       return;
@@ -443,6 +478,15 @@ public final class HistoryPeers {
     done.accept(nothing);
   }
 
+  private void askIfUp(
+      int node, PartitionId key, HistoryRequest.Builder request, Consumer<HistoryReply> done) {
+    if (host.directory().isUp(node)) {
+      askOnLink(node, key, request, done);
+    } else {
+      done.accept(NOTHING);
+    }
+  }
+
   private void askOnLink(
       int node, PartitionId key, HistoryRequest.Builder request, Consumer<HistoryReply> done) {
     request.setId(replies.expect(node, done));
@@ -453,6 +497,10 @@ public final class HistoryPeers {
   /** The link serves in its place if the transfer's connection fails. */
   private void transfer(
       int node, PartitionId key, TransferRequest.Builder asked, Consumer<PackedBatches> done) {
+    if (!host.directory().isUp(node)) {
+      done.accept(NO_BATCHES);
+      return;
+    }
     long id = transferred.expect(node, done);
     NodeInfo info = requireNonNull(host.directory().info(node));
     TransferRequest request =
@@ -481,39 +529,5 @@ public final class HistoryPeers {
             useLink.run();
           }
         });
-  }
-
-  private List<Integer> holders(Replica replica, int skip) {
-    var holders = new ArrayList<>(holders(replica));
-    Collections.rotate(holders, -skip);
-    return holders;
-  }
-
-  /**
-   * The leader comes first, so that history crosses between clusters only once. Slow nodes come
-   * last.
-   */
-  private Set<Integer> holders(Replica replica) {
-    Route route = replica.route();
-    var holders = new LinkedHashSet<Integer>();
-    if (EarlyCopies.isDue(host, replica)) {
-      holders.add(route.getPlanned().getNodes(0));
-    } else if (Routes.isStandby(route, host.node())) {
-      holders.addAll(route.getStandbys().getNodesList());
-    }
-    holders.add(route.getLeader());
-    holders.addAll(Routes.formerNodes(route));
-    holders.addAll(Routes.nodes(route.getLeg()));
-    holders.addAll(route.getStandbys().getNodesList());
-    if (EarlyCopies.isDue(host, replica) && !host.directory().isUp(route.getLeader())) {
-      holders.addAll(route.getPlanned().getNodesList());
-    }
-    holders.remove(host.node());
-    for (int slow : host.directory().slowNodes().all()) {
-      if (holders.contains(slow)) {
-        holders.addLast(slow);
-      }
-    }
-    return holders;
   }
 }

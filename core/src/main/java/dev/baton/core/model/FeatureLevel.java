@@ -111,6 +111,9 @@ public final class FeatureLevel {
   /** A build that has it takes part in a plan's trials, at any level of the realm. */
   public static final int TRIALS = 13;
 
+  /** Every node keeps within a move's limit on the link between its clusters. */
+  public static final int LINK_LIMIT = 13;
+
   public static final int LATEST = 13;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

@@ -25,7 +25,9 @@ public record WayQueue(int percent, long feedbackMs) {
 
   public static SpareRate newRate(long roundTripMs) {
     return new SpareRate(
-        LEAST_BYTES_PER_SECOND, FIRST_WINDOW_BYTES * 1000 / Math.max(roundTripMs, 1));
+        LEAST_BYTES_PER_SECOND,
+        FIRST_WINDOW_BYTES * 1000 / Math.max(roundTripMs, 1),
+        roundTripMs >= ClusterLink.DISTANT_MS);
   }
 
   /**

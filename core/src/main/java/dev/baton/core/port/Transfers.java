@@ -18,6 +18,12 @@ public interface Transfers {
    */
   void fetch(String peerAddress, TransferRequest request, Consumer<@Nullable PackedBatches> done);
 
+  /**
+   * Changes the rate of the paced answers that are on their way from this address, whose build must
+   * support {@link dev.baton.core.model.FeatureLevel#LINK_LIMIT}.
+   */
+  void pace(String peerAddress, long bytesPerSecond);
+
   /** Fails the fetches from this address that are under way, as nobody waits for them any more. */
   void cancel(String peerAddress);
 }

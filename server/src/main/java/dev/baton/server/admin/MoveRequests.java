@@ -14,6 +14,7 @@ import java.util.Locale;
 final class MoveRequests {
   private static final String HANDOFFS = "handoffsPerSecond";
   private static final String COPY_BYTES = "copyBytesPerSecond";
+  private static final String LINK_BYTES = "linkBytesPerSecond";
   private static final String MAX_WAIT = "maxWaitMs";
 
   private MoveRequests() {}
@@ -30,7 +31,9 @@ final class MoveRequests {
             HANDOFFS,
             COPY_BYTES,
             MAX_WAIT,
+            LINK_BYTES,
             "copyFirst",
+            "copyAfter",
             "hold",
             "accept");
     return new MoveRequest(
@@ -44,7 +47,9 @@ final class MoveRequests {
         fields.flag("copyFirst"),
         fields.flag("hold"),
         risks(fields),
-        (int) fields.count(MAX_WAIT, Integer.MAX_VALUE));
+        (int) fields.count(MAX_WAIT, Integer.MAX_VALUE),
+        fields.count(LINK_BYTES, Long.MAX_VALUE),
+        fields.flag("copyAfter"));
   }
 
   /** The body may be left out. */
@@ -58,11 +63,12 @@ final class MoveRequests {
   }
 
   static MoveLimits limits(byte[] body) {
-    var fields = new RequestFields(body, HANDOFFS, COPY_BYTES, MAX_WAIT);
+    var fields = new RequestFields(body, HANDOFFS, COPY_BYTES, MAX_WAIT, LINK_BYTES);
     return new MoveLimits(
         (int) fields.count(HANDOFFS, Integer.MAX_VALUE),
         fields.count(COPY_BYTES, Long.MAX_VALUE),
-        (int) fields.count(MAX_WAIT, Integer.MAX_VALUE));
+        (int) fields.count(MAX_WAIT, Integer.MAX_VALUE),
+        fields.count(LINK_BYTES, Long.MAX_VALUE));
   }
 
   static AbandonRequest abandonment(byte[] body) {

@@ -124,6 +124,17 @@ public final class Sockets {
         .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
   }
 
+  /** As TCP has measured it, so a late loop adds nothing. Zero if there is no open connection. */
+  public static int roundTripMs(Channel channel) {
+    return channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? (int) (socket.tcpInfo().rtt() / 1000)
+        : 0;
+  }
+
+  public static void setUnacknowledgedMs(Channel channel, int unacknowledgedMs) {
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, unacknowledgedMs);
+  }
+
   /** Cancelling the result keeps the connection open. */
   public static Future<?> closeAfter(Channel channel, long delayMs) {
     Runnable close = () -> channel.close().addListener(FIRE_EXCEPTION_ON_FAILURE);

@@ -23,8 +23,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -36,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * Opens authenticated connections to peers.
  *
  * <p>TCP doubles its pause after every lost packet, so after a long cut it may stay silent for a
- * minute. The two timeouts here end a connection before any pause exceeds a second.
+ * minute. The two timeouts here end a connection before any pause exceeds a second. TCP's pauses
+ * grow with the round trip, and so do they.
  */
 final class Dialer {
   /** A connection with more than this unsent stops being writable. */
@@ -44,6 +47,11 @@ final class Dialer {
 
   private static final int CONNECT_TIMEOUT_MS = 1_000;
   private static final int UNACKNOWLEDGED_TIMEOUT_MS = 2_000;
+
+  private static final int ROUND_TRIPS_TO_CONNECT = 4;
+
+  /** Four tries of one packet, each after twice the pause. */
+  private static final int ROUND_TRIPS_UNACKNOWLEDGED = 16;
 
   /** Name lookups block. There is at most one at a time for each address. */
   static final Executor LOOKUPS =
@@ -56,6 +64,9 @@ final class Dialer {
   private final Encryption encryption;
   private final @Nullable InetSocketAddress local;
   private final Bootstrap bootstrap;
+
+  /** Of the last connection to each peer. */
+  private final Map<Address, Integer> roundTripsMs = new HashMap<>();
 
   Dialer(
       EventLoop loop,
@@ -73,7 +84,6 @@ final class Dialer {
     bootstrap =
         Sockets.dialer(loop, UNACKNOWLEDGED_TIMEOUT_MS)
             .disableResolver()
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
             .option(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
                 new WriteBufferWaterMark(MAX_BACKLOG_BYTES, MAX_BACKLOG_BYTES));
@@ -125,11 +135,14 @@ final class Dialer {
           protected void initChannel(Channel channel) {
             encryption.dialled(channel, name);
             var handshake = new Handshake(Role.DIALER, purpose, secret, Versions.CURRENT);
-            channel.pipeline().addLast(handshake, new Outgoing(ready));
+            channel.pipeline().addLast(handshake, new Outgoing(name, ready));
           }
         };
     bootstrap
         .clone()
+        .option(
+            ChannelOption.CONNECT_TIMEOUT_MILLIS,
+            CONNECT_TIMEOUT_MS + ROUND_TRIPS_TO_CONNECT * roundTripsMs.getOrDefault(name, 0))
         .handler(initializer)
         .connect(remote, local)
         .addListener(
@@ -141,15 +154,24 @@ final class Dialer {
   }
 
   private final class Outgoing extends SimpleChannelInboundHandler<Object> {
+    private final Address name;
     private final Promise<Channel> ready;
 
-    Outgoing(Promise<Channel> ready) {
+    Outgoing(Address name, Promise<Channel> ready) {
+      this.name = name;
       this.ready = ready;
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof Handshake.Authenticated) {
+        int roundTripMs = Sockets.roundTripMs(context.channel());
+        roundTripsMs.put(name, roundTripMs);
+        if (context.channel().isActive()) {
+          Sockets.setUnacknowledgedMs(
+              context.channel(),
+              UNACKNOWLEDGED_TIMEOUT_MS + ROUND_TRIPS_UNACKNOWLEDGED * roundTripMs);
+        }
         if (purpose == Purpose.TRANSFERS) {
           context.pipeline().remove(this);
         }

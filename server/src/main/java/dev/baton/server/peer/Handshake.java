@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Releases before 0.9.0 send random bytes in place of the hash, so the two never agree.
  */
 final class Handshake extends ByteToMessageDecoder {
+  /** Beyond a role's timeout. With TLS it takes four, and a lost packet about as many. */
+  private static final long ROUND_TRIPS_ALLOWED = 8;
+
   enum Role {
     /** Gives up early, as a new connection is the quickest way over a cut that has healed. */
     DIALER(2_000),
@@ -122,7 +125,10 @@ final class Handshake extends ByteToMessageDecoder {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    timeout = Sockets.closeAfter(context.channel(), role.timeoutMs);
+    Channel channel = context.channel();
+    timeout =
+        Sockets.closeAfter(
+            channel, role.timeoutMs + ROUND_TRIPS_ALLOWED * Sockets.roundTripMs(channel));
     ByteBuffer.wrap(ownHello).putLong(ADDRESSES_AT, hashOfAddresses(context.channel()));
     send(context, ownHello);
     context.fireChannelActive();

@@ -2,6 +2,7 @@ package dev.baton.server.peer;
 
 import static io.netty.buffer.Unpooled.wrappedBuffer;
 
+import dev.baton.core.port.AnswerPace;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -23,8 +25,6 @@ import java.util.zip.CRC32C;
  * again, framed as {@link EnvelopeCodec} are. Anything amiss closes it, and so does a long silence.
  */
 abstract class TransferChannel extends ChannelInboundHandlerAdapter {
-  static final int STEP_MS = 10;
-
   final Channel channel;
   private final Consumer<Throwable> fatal;
 
@@ -52,11 +52,11 @@ abstract class TransferChannel extends ChannelInboundHandlerAdapter {
 
   /** The bytes must stay as they are until the result is known. */
   final ChannelFuture send(ByteBuffer body) {
-    return send(body, body.remaining());
+    return send(body, () -> Integer.MAX_VALUE);
   }
 
-  /** The same, with so many bytes in each {@link #STEP_MS}. */
-  final ChannelFuture send(ByteBuffer body, int stepBytes) {
+  /** The same, with so many bytes in each {@link AnswerPace#STEP_MS}. */
+  final ChannelFuture send(ByteBuffer body, IntSupplier pace) {
     var _ =
         channel.write(
             channel
@@ -65,24 +65,26 @@ abstract class TransferChannel extends ChannelInboundHandlerAdapter {
                 .writeInt(body.remaining())
                 .writeInt(checksum(body)));
     ChannelPromise sent = channel.newPromise();
-    sendSteps(body.slice(), stepBytes, sent);
+    sendSteps(body.slice(), pace, sent);
     return sent;
   }
 
   /** A step waits for the last, so that none is still being written when a failure is told. */
-  private void sendSteps(ByteBuffer rest, int stepBytes, ChannelPromise sent) {
+  private void sendSteps(ByteBuffer rest, IntSupplier pace, ChannelPromise sent) {
+    int stepBytes = pace.getAsInt();
     if (rest.remaining() <= stepBytes) {
       var _ = channel.writeAndFlush(wrappedBuffer(rest), sent);
       return;
     }
     ByteBuffer later = rest.slice(stepBytes, rest.remaining() - stepBytes);
-    Runnable next = () -> sendSteps(later, stepBytes, sent);
+    Runnable next = () -> sendSteps(later, pace, sent);
     channel
         .writeAndFlush(wrappedBuffer(rest.slice(0, stepBytes)))
         .addListener(
             step -> {
               if (step.isSuccess()) {
-                var _ = channel.eventLoop().schedule(next, STEP_MS, TimeUnit.MILLISECONDS);
+                var _ =
+                    channel.eventLoop().schedule(next, AnswerPace.STEP_MS, TimeUnit.MILLISECONDS);
               } else {
                 sent.setFailure(step.cause());
               }

@@ -65,14 +65,25 @@ public final class TransferClient implements Transfers {
   }
 
   @Override
+  public void pace(String address, long bytesPerSecond) {
+    var change =
+        TransferRequest.newBuilder().setChangesPace(true).setBytesPerSecond(bytesPerSecond);
+    forEachBusy(address, it -> it.send(change.build()));
+  }
+
+  @Override
   public void cancel(String address) {
+    forEachBusy(address, Connection::close);
+  }
+
+  private void forEachBusy(String address, Consumer<Connection> action) {
     LoopBridge.run(
         loop,
         () ->
             connections.stream()
                 .filter(it -> it.address.equals(address) && it.fetch != null)
                 .toList()
-                .forEach(Connection::close));
+                .forEach(action));
   }
 
   /** For the transfer loop. Sends a notice, unless the last one is still under way. */
@@ -120,7 +131,11 @@ public final class TransferClient implements Transfers {
 
     void ask(Fetch next) {
       fetch = next;
-      var _ = send(ByteBuffer.wrap(next.request().toByteArray()));
+      send(next.request());
+    }
+
+    void send(TransferRequest request) {
+      var _ = send(ByteBuffer.wrap(request.toByteArray()));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.baton.server.peer;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.port.AnswerPace;
 import dev.baton.core.proto.TransferRequest;
 import dev.baton.server.net.ProtocolLoop;
 import io.netty.buffer.ByteBuf;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers other nodes' {@link TransferClient}s on the transfer loop. The store fills the buffer
@@ -25,9 +27,6 @@ public final class TransferServer {
 
   /** The heap for batches that are larger than a buffer. Any room will do for one more. */
   static final long MAX_OUTGROWN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
-
-  /** A paced answer keeps its buffer, and its rate, for a few seconds at most. */
-  private static final int MAX_STEPS = 400;
 
   private static final int MAX_REQUEST_BYTES = 1 << 10;
 
@@ -68,20 +67,9 @@ public final class TransferServer {
     }
   }
 
-  /**
-   * Sent at once, a batch of a megabyte fills a narrow link's buffer for half a second, and the
-   * producers' connections lose packets.
-   */
-  private static int stepBytes(TransferRequest request, int bytes) {
-    if (request.getBytesPerSecond() <= 0 || bytes <= 2L * request.getMaxBytes()) {
-      return bytes;
-    }
-    long paced = request.getBytesPerSecond() / (1000 / TransferChannel.STEP_MS);
-    return Math.clamp(paced, Math.ceilDiv(bytes, MAX_STEPS), bytes);
-  }
-
   private final class Connection extends TransferChannel {
     private boolean asked;
+    private @Nullable AnswerPace pace;
 
     Connection(Channel channel) {
       super(channel, protocolLoop::fail);
@@ -91,6 +79,12 @@ public final class TransferServer {
     void onBody(ByteBuf body) {
       try {
         var request = TransferRequest.parseFrom(body.nioBuffer());
+        if (request.getChangesPace()) {
+          if (pace != null) {
+            pace.change(request.getBytesPerSecond());
+          }
+          return;
+        }
         if (asked) {
           close();
           return;
@@ -130,7 +124,8 @@ public final class TransferServer {
             } else {
               asked = false;
               ByteBuffer bytes = answer.bytes();
-              send(bytes, stepBytes(request, bytes.remaining())).addListener(_ -> end.run());
+              pace = new AnswerPace(request, bytes.remaining());
+              send(bytes, pace::stepBytes).addListener(_ -> end.run());
             }
           };
       LoopBridge.run(

@@ -1,5 +1,6 @@
 package dev.baton.storage.run;
 
+import dev.baton.storage.disk.Checksums;
 import dev.baton.storage.disk.Scratch;
 import java.nio.ByteBuffer;
 
@@ -24,6 +25,30 @@ public final class CompressionPolicy {
   /** A block far short of this size gains little, and a merge will soon make it anew. */
   public static CompressionPolicy ofBlocksNear(int blockBytes) {
     return new CompressionPolicy(blockBytes / 16);
+  }
+
+  public static CompressionPolicy ofAnyBlock() {
+    return new CompressionPolicy(0);
+  }
+
+  /** The same batches, in fewer bytes if that pays. It lasts until the thread makes another. */
+  public Block apply(Block block) {
+    Block.Header header = block.header();
+    if (header.bodyBytes() != header.plainBytes() || skips(header.plainBytes())) {
+      return block;
+    }
+    ByteBuffer body =
+        SAMPLES.get().take(header.plainBytes()).put(0, block.body(), 0, header.plainBytes());
+    apply(body);
+    return new Block(
+        new Block.Header(
+            header.firstOffset(),
+            header.endOffset(),
+            header.maxTimestamp(),
+            header.plainBytes(),
+            body.limit(),
+            Checksums.of(body)),
+        body);
   }
 
   /** Whether a store that compresses would gain by it, to judge by the start of one batch. */

@@ -273,7 +273,7 @@ public final class BufferedStore implements RecordStore, StoreState {
     return files.takesBlocks();
   }
 
-  /** Only a block that reaches past an end of its hole is expanded here. */
+  /** A store that takes blocks expands only those that reach past an end of their hole. */
   @Override
   public void addCopied(PartitionId partition, PackedBatches copied, long from, long to) {
     if (!copied.holdsBlocks()) {
@@ -281,7 +281,7 @@ public final class BufferedStore implements RecordStore, StoreState {
       return;
     }
     for (BlockPart part : BlockPart.allIn(copied, partition, from, to)) {
-      if (part.isWhole() && firstHeld(partition, part.from()) >= part.to()) {
+      if (takesBlocks() && part.isWhole() && firstHeld(partition, part.from()) >= part.to()) {
         BufferedPartition state = stateOf(partition);
         BatchSpan span = buffer.blockSpanFor(state, part);
         span.addBlock(part);

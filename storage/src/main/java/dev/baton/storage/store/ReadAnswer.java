@@ -6,6 +6,7 @@ import dev.baton.core.model.Digests;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.run.BlockPart;
+import dev.baton.storage.run.CompressionPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -116,10 +117,13 @@ abstract class ReadAnswer {
 
   static final class Packed extends ReadAnswer {
     private final PackedBatches batches;
+    private final CompressionPolicy compression;
 
     Packed(int maxBytes, PackedBatches batches) {
       super(maxBytes);
       this.batches = batches;
+      compression =
+          batches.wantsCompression() ? CompressionPolicy.ofAnyBlock() : CompressionPolicy.never();
     }
 
     @Override
@@ -144,7 +148,9 @@ abstract class ReadAnswer {
       for (; batch.hasBatch() && batch.isIntact(); batch.next()) {
         payloadBytes += batch.payloadBytes();
       }
-      var intact = new BlockPart(part.partition(), part.block(), part.from(), batch.offset());
+      var intact =
+          new BlockPart(
+              part.partition(), compression.apply(part.block()), part.from(), batch.offset());
       return intact.from() < intact.to()
           && intact.offerTo(batches, payloadBytes)
           && !batch.hasBatch()

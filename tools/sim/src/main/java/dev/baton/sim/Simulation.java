@@ -63,6 +63,7 @@ public final class Simulation {
   private static final long AFTERMATH_MS = 6_000;
 
   private static final double COMPACTING_SHARE = 0.3;
+  private static final double DISTANT_SHARE = 0.15;
   private static final double TRANSACTING_SHARE = 0.15;
 
   private final Dice dice;
@@ -97,6 +98,10 @@ public final class Simulation {
     var credit = new Dice(Long.reverseBytes(seed));
     if (credit.chance(0.4)) {
       realm.shrinkCredit(credit.spread(256, 1 << 20));
+    }
+    var distance = new Dice(Long.rotateLeft(seed, Short.SIZE) + 1);
+    if (distance.chance(DISTANT_SHARE)) {
+      realm.wires().separateRegions(distance.spread(20, 160), distance.spread(300_000, 3_000_000));
     }
     shortages = new Dice(Long.reverse(seed));
     restores = crowding.chance(0.03);

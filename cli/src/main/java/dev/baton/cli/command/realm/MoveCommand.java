@@ -118,7 +118,7 @@ public final class MoveCommand {
     void apply(Admin admin) throws AdminException, InterruptedException {
       MoveLimits limits = options.get();
       if (limits.equals(new MoveLimits(0, 0, 0))) {
-        throw new Failure("give --handoffs-per-second, --copy-rate or --max-wait");
+        throw new Failure("give --handoffs-per-second, --copy-rate, --link-rate or --max-wait");
       }
       admin.insist(client -> client.limitMove(limits));
     }

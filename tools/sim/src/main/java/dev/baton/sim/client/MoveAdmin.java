@@ -90,7 +90,10 @@ public final class MoveAdmin {
       case "limit" -> {
         var limits =
             new Operator.MoveLimits(
-                dice.spread(10, 1_000), dice.spread(100_000, 10_000_000), dice.between(0, 3) * 200);
+                dice.spread(10, 1_000),
+                dice.spread(100_000, 10_000_000),
+                dice.between(0, 3) * 200,
+                linkRate(dice));
         order(through, "limit move", (operator, done) -> operator.limitMove(limits, done), next);
       }
       case "cancel" -> order(through, "cancel move", Operator::cancelMove, next);
@@ -102,20 +105,33 @@ public final class MoveAdmin {
     }
   }
 
+  private static int linkRate(Dice dice) {
+    return dice.chance(0.15) ? dice.spread(300_000, 3_000_000) : 0;
+  }
+
   private void start(
       Connection through, String from, String to, Dice dice, Consumer<Optional<Reply>> next) {
+    List<String> topics = dice.chance(0.6) ? List.of() : List.of(dice.pick(List.of("a", "b", "*")));
+    List<String> excluded = dice.chance(0.9) ? List.of() : List.of(dice.pick(List.of("a", "b")));
+    int handoffsPerSecond = dice.nextBoolean() ? 0 : dice.spread(10, 1_000);
+    int copyRate = dice.nextBoolean() ? 0 : dice.spread(100_000, 10_000_000);
+    int percent = dice.chance(0.8) ? 0 : dice.between(20, 100);
+    boolean copyFirst = dice.chance(0.3);
     var request =
         new MoveRequest(
             from,
             to,
-            dice.chance(0.6) ? List.of() : List.of(dice.pick(List.of("a", "b", "*"))),
-            dice.chance(0.9) ? List.of() : List.of(dice.pick(List.of("a", "b"))),
-            dice.nextBoolean() ? 0 : dice.spread(10, 1_000),
-            dice.nextBoolean() ? 0 : dice.spread(100_000, 10_000_000),
-            dice.chance(0.8) ? 0 : dice.between(20, 100),
+            topics,
+            excluded,
+            handoffsPerSecond,
+            copyRate,
+            percent,
+            copyFirst,
             dice.chance(0.3),
-            dice.chance(0.3),
-            dice.chance(0.8) ? FEWER_REPLICAS : List.of(Operator.Risk.HEALTH));
+            dice.chance(0.8) ? FEWER_REPLICAS : List.of(Operator.Risk.HEALTH),
+            0,
+            linkRate(dice),
+            !copyFirst && dice.chance(0.7));
     clients.realm().trace().headline("ask " + through.server() + " for " + request);
     order(through, "start move", (operator, done) -> operator.startMove(request, done), next);
   }

@@ -2,6 +2,7 @@ package dev.baton.sim.world;
 
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.peer.BusyNotices;
+import dev.baton.core.port.AnswerPace;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Transfers;
 import dev.baton.core.proto.HistoryReply;
@@ -40,6 +41,15 @@ final class SimulatedTransfers implements Transfers {
   public void fetch(
       String address, TransferRequest request, Consumer<@Nullable PackedBatches> done) {
     new Fetch(address, request, done).start();
+  }
+
+  @Override
+  public void pace(String address, long bytesPerSecond) {
+    for (Fetch fetch : underWay) {
+      if (fetch.address.equals(address) && fetch.pace != null) {
+        fetch.pace.change(bytesPerSecond);
+      }
+    }
   }
 
   @Override
@@ -82,6 +92,7 @@ final class SimulatedTransfers implements Transfers {
     private static final int MAX_ROOM_BYTES = 32 << 10;
 
     final String address;
+    @Nullable AnswerPace pace;
     private final TransferRequest request;
     private final Consumer<@Nullable PackedBatches> done;
 
@@ -117,7 +128,10 @@ final class SimulatedTransfers implements Transfers {
         return;
       }
       int wantedBytes = PackedBatches.roomFor(request.getMaxBytes());
-      int roomBytes = loop.share() == null ? Math.min(wantedBytes, MAX_ROOM_BYTES) : wantedBytes;
+      int roomBytes =
+          loop.share() == null && !realm.wires().hasRegions()
+              ? Math.min(wantedBytes, MAX_ROOM_BYTES)
+              : wantedBytes;
       PackedBatches answer = PackedBatches.in(ByteBuffer.allocate(roomBytes));
       process.serve(request, answer, () -> reply(holder, answer.bytes()));
     }
@@ -137,7 +151,21 @@ final class SimulatedTransfers implements Transfers {
               loop.run(() -> done.accept(PackedBatches.read(bytes)));
             }
           };
-      realm.wires().sendApart(holder, machine, REPLY, bytes.limit(), arrival, this::fail);
+      pace = new AnswerPace(request, bytes.limit());
+      send(holder, pace, bytes.limit(), arrival);
+    }
+
+    private void send(Machine holder, AnswerPace steps, int bytesLeft, Runnable arrival) {
+      // Near answers go whole, as each step costs an event.
+      int bytes = request.getCompress() ? Math.min(steps.stepBytes(), bytesLeft) : bytesLeft;
+      if (bytes == bytesLeft) {
+        realm.wires().sendApart(holder, machine, REPLY, bytes, arrival, this::fail);
+      } else if (underWay.contains(this)) {
+        realm.wires().sendApart(holder, machine, REPLY, bytes, () -> {}, this::fail);
+        realm
+            .timeline()
+            .afterMs(AnswerPace.STEP_MS, () -> send(holder, steps, bytesLeft - bytes, arrival));
+      }
     }
   }
 }

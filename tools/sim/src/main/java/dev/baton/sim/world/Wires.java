@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,7 @@ public final class Wires {
   private final List<Filter> filters = new ArrayList<>();
   private final Map<Filter, UnaryOperator<PeerMessage>> alterations = new LinkedHashMap<>();
   private Weather weather = Weather.CLEAR;
+  private @Nullable RegionLink regions;
 
   Wires(Timeline timeline, Trace trace, Dice dice, Layout layout) {
     this.timeline = timeline;
@@ -105,6 +107,18 @@ public final class Wires {
     } catch (InvalidProtocolBufferException e) {
       throw new Violation("NoException", "a whole piece is no message", e);
     }
+  }
+
+  /** Puts the clusters in two regions. That is no fault, so nothing mends it. */
+  public RegionLink separateRegions(int roundTripMs, int bytesPerSecond) {
+    trace.headline(
+        "regions " + roundTripMs + " ms and " + bytesPerSecond + " bytes a second apart");
+    regions = new RegionLink(roundTripMs, bytesPerSecond);
+    return regions;
+  }
+
+  public boolean hasRegions() {
+    return regions != null;
   }
 
   public void setWeather(Weather weather) {
@@ -243,6 +257,10 @@ public final class Wires {
               + envelope.getSerializedSize() * 1_000_000L / wire.bytesPerSecond;
     }
     queueForCard(wire, envelope);
+    wire.lastArrivalMicros =
+        Math.max(
+            wire.lastArrivalMicros,
+            timeline.nowMicros() + crossingMicros(from, to, envelope::getSerializedSize, false));
     long transitMicros = transitMicros(wire, from, to);
     Runnable arrival =
         () -> to.receive(alterations.isEmpty() ? envelope : altered(from, to, envelope));
@@ -266,10 +284,16 @@ public final class Wires {
       return;
     }
     long micros =
-        transitMicros(wire, from, to)
+        Math.max(transitMicros(wire, from, to), crossingMicros(from, to, () -> bytes, true))
             + (wire.bytesPerSecond > 0 ? bytes * 1_000_000L / wire.bytesPerSecond : 0)
             + (dice.chance(weather.late) ? lateMicros() : 0);
     timeline.afterMicros(micros, lost ? failure : arrival);
+  }
+
+  private long crossingMicros(Machine from, Machine to, IntSupplier bytes, boolean isTransfer) {
+    return regions == null || from.cluster().equals(to.cluster())
+        ? 0
+        : regions.carry(to.cluster(), bytes.getAsInt(), isTransfer, timeline.nowMicros());
   }
 
   /** As in TCP, what joins a wire that is already waiting shares its packets. */

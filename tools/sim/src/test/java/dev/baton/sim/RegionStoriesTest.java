@@ -1,0 +1,343 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.Operator;
+import dev.baton.core.api.Operator.MoveLimits;
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.Digests;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ReadMemory;
+import dev.baton.core.model.Requests;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.RegionLink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The clusters are 80 ms apart, and share one link. */
+class RegionStoriesTest extends OperatorStories {
+  private static final int LINK = 2_000_000;
+  private static final int LIMIT = 400_000;
+  private static final int BATCH_BYTES = 10_000;
+  private static final long HISTORY = 4_000_000;
+
+  private final Random random = new Random(1);
+  private RegionLink link;
+  private boolean compressible;
+  private int unanswered;
+
+  @Test
+  void theLimitHoldsForAllNodesTogetherWhileTheyAreKilled() {
+    begin(6, 2 * HISTORY);
+    keepWriting(100);
+    start(move(LIMIT, true));
+    scenario.runFor(5_000);
+    assertThat(rateTo(NEW, 5_000)).isBetween(LIMIT * 8L / 10, LIMIT * 11L / 10);
+
+    realm.cluster(NEW).getLast().kill();
+    realm.cluster(OLD).getLast().kill();
+    assertThat(rateTo(NEW, 10_000)).isBetween(LIMIT * 8L / 10, LIMIT * 11L / 10);
+  }
+
+  @Test
+  void theLastCopyKeepsWithinTheLimitToo() {
+    begin(1, HISTORY);
+    List<Machine> sources = members();
+    start(move(LIMIT, true));
+    awaitOpenOn(NEW);
+    sources.subList(0, 2).forEach(Machine::kill);
+    scenario.runFor(4_000);
+
+    assertThat(rateTo(NEW, 5_000)).isBetween(LIMIT * 8L / 10, LIMIT * 11L / 10);
+  }
+
+  @Test
+  void entriesComeBeforeCopiesAndAreLimitedToo() {
+    begin(1, HISTORY);
+    start(move(LIMIT, false));
+    keepWriting(15);
+    scenario.runFor(6_000);
+    long copied = link.transferredBytesTo(NEW);
+
+    assertThat(rateTo(NEW, 4_000)).isBetween(LIMIT * 8L / 10, LIMIT * 11L / 10);
+    assertThat(link.transferredBytesTo(NEW) - copied).isLessThan(4L * LIMIT / 5);
+  }
+
+  @Test
+  void aLimitCanBeSetLaterAndPassesToTheWayBack() {
+    begin(1, HISTORY);
+    start(move(0, true));
+    awaitOpenOn(NEW);
+    assertThat(limit(50_000)).contains("at least 100kB");
+    assertThat(limit(LIMIT)).isEmpty();
+    scenario.runFor(2_000);
+    assertThat(rateTo(NEW, 4_000)).isLessThan(LIMIT * 11L / 10);
+
+    start(new MoveRequest(NEW, OLD, List.of(), 0, 0));
+    keepWriting(10);
+    assertThat(rateTo(OLD, 3_000)).isLessThan(LIMIT * 11L / 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false, false", "80, false, true", "80, true, false"})
+  void historyIsCopiedFirstByDefaultOnlyBetweenRegions(
+      int roundTripMs, boolean after, boolean first) {
+    begin(Layout.roomy(3, 3), 1, 0, roundTripMs);
+    assertThat(start(move(0, after)).getReason()).isEmpty();
+
+    assertThat(status().terms().copyFirst()).isEqualTo(first);
+  }
+
+  @Test
+  void aPauseStopsACopyThatComesFirst() {
+    begin(1, HISTORY);
+    start(move(LIMIT, false));
+    awaitCrossed(HISTORY / 10);
+    scenario.order("pause", Operator::pauseMove);
+    scenario.runFor(1_000);
+    long copied = link.transferredBytesTo(NEW);
+    scenario.runFor(5_000);
+
+    assertThat(link.transferredBytesTo(NEW)).isEqualTo(copied);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"packs, false", "segments, true"})
+  void historyCrossesCompressed(String store, boolean after) {
+    compressible = true;
+    Layout roomy = Layout.roomy(3, 3);
+    begin(
+        new Layout(
+            3,
+            "segments",
+            3,
+            store,
+            3,
+            200,
+            1_000,
+            300,
+            roomy.checkpointBytes(),
+            roomy.storage(),
+            roomy.relayings()),
+        1,
+        HISTORY,
+        80);
+    // What a store still has in memory goes as it is.
+    realm.cluster(OLD).forEach(Machine::kill);
+    realm.cluster(OLD).forEach(Machine::start);
+    scenario.runFor(4_000);
+    finish(start(move(0, after)));
+
+    assertThat(link.transferredBytesTo(NEW)).isBetween(HISTORY / 4, HISTORY * 2 / 3);
+    assertThat(bytesReadFromTheLeader()).isEqualTo(HISTORY);
+  }
+
+  @Test
+  void aNewLeaderTakesFromItsPredecessorWhatHasCrossed() {
+    begin(1, HISTORY);
+    start(move(LINK / 2, true));
+    awaitCrossed(HISTORY / 2);
+    Machine deposed = depose(Machine::pause);
+    deposed.resume();
+    awaitRelease();
+
+    assertThat(link.transferredBytesTo(NEW)).isLessThan(HISTORY * 11 / 10);
+  }
+
+  @Test
+  void followersAskASlowLeaderBeforeTheOtherRegion() {
+    begin(1, HISTORY);
+    start(move(LIMIT, true));
+    awaitCrossed(HISTORY / 2);
+    Machine slow = leader();
+    slow.drive().slowDownEvenly(400);
+    keepWriting(100);
+    scenario.runUntil("it is found slow", () -> slow.process().broker().isSlow());
+    awaitRelease();
+
+    assertThat(link.transferredBytesTo(NEW)).isLessThan(HISTORY * 11 / 10);
+  }
+
+  @Test
+  void whatAConsumerHasReadDoesNotCrossAgain() {
+    begin(1, HISTORY);
+    start(
+        new MoveRequest(
+            OLD, NEW, List.of(), List.of(), 0, 1_000, 0, false, false, List.of(), 0, LINK / 2,
+            true));
+    awaitOpenOn(NEW);
+    long beganMs = realm.timeline().nowMs();
+    assertThat(bytesReadFromTheLeader()).isEqualTo(HISTORY);
+    assertThat(realm.timeline().nowMs() - beganMs).isGreaterThan(800 * HISTORY / (LINK / 2));
+    long crossed = link.bytesTo(NEW);
+
+    assertThat(bytesReadFromTheLeader()).isEqualTo(HISTORY);
+    assertThat(link.bytesTo(NEW) - crossed).isLessThan(HISTORY / 10);
+  }
+
+  @Test
+  void aFormerMemberThatIsLeftBehindStillCountsAsACopy() {
+    begin(1, HISTORY);
+    List<Machine> sources = members();
+    start(
+        new MoveRequest(
+            OLD, NEW, List.of(), List.of(), 0, 20_000, 0, false, false, List.of(), 0, 0, true));
+    awaitOpenOn(NEW);
+    wires.narrow(realm.cluster(NEW), realm.cluster(OLD), 100_000);
+    keepWriting(20);
+    scenario.runUntil("they are left behind", () -> count(Event.LEFT_BEHIND) > 0);
+    sources.getLast().kill();
+    scenario.runFor(10_000);
+
+    assertThat(link.transferredBytesTo(NEW)).isLessThan(HISTORY / 4);
+  }
+
+  @Test
+  void holdersThatSeemDownForAMomentMakeNoCopyUrgent() {
+    begin(1, HISTORY);
+    List<Machine> sources = members();
+    start(
+        new MoveRequest(
+            OLD, NEW, List.of(), List.of(), 0, 20_000, 0, false, false, List.of(), 0, 0, true));
+    awaitOpenOn(NEW);
+    wires.stall(sources.subList(0, 2), realm.cluster(NEW), 3_500);
+    scenario.runFor(5_000);
+
+    assertThat(link.transferredBytesTo(NEW)).isLessThan(HISTORY / 4);
+  }
+
+  @Test
+  void standbysKeepNoQueueOnAFullLink() {
+    begin(1, 0);
+    finish(start(new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of())));
+    link.setBytesPerSecond(500_000);
+    keepWriting(10);
+    scenario.runFor(3_000);
+    long sent = link.bytesTo(OLD);
+
+    IntStream queuesMs =
+        IntStream.range(0, 100)
+            .map(
+                _ -> {
+                  scenario.runFor(50);
+                  return (int) link.queueMsTo(OLD, realm.timeline().nowMicros());
+                });
+    assertThat(queuesMs.sorted().toArray()[50]).isLessThan(30);
+    assertThat(link.bytesTo(OLD) - sent).isGreaterThan(5 * 500_000 / 2);
+  }
+
+  @Test
+  void aPauseOfTheLinkAsAfterLostPacketsTakesNobodyDown() {
+    begin(1, 0);
+    finish(start(new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of())));
+    keepWriting(100);
+    scenario.runFor(1_000);
+    wires.stall(realm.cluster(OLD), realm.cluster(NEW), 1_000);
+
+    for (int i = 0; i < 30; i++) {
+      scenario.runFor(50);
+      assertThat(leader().process().status().clusters())
+          .flatMap(it -> it.nodes())
+          .noneMatch(node -> node.stage().equals("down"));
+    }
+  }
+
+  private void begin(int partitions, long historyBytes) {
+    begin(Layout.roomy(3, 3), partitions, historyBytes, 80);
+  }
+
+  private void begin(Layout layout, int partitions, long historyBytes, int roundTripMs) {
+    start(layout, partitions, it -> link = it.wires().separateRegions(roundTripMs, LINK));
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    for (int i = 0; i < historyBytes / BATCH_BYTES; i++) {
+      write(new PartitionId(partition.topic(), i % partitions));
+      scenario.runUntil("room", () -> unanswered < 20);
+    }
+    scenario.runFor(500);
+    realm.cluster(OLD).stream()
+        .map(Machine::process)
+        .forEach(it -> it.run(() -> it.store().flush(() -> {})));
+    scenario.runFor(500);
+  }
+
+  private static MoveRequest move(long linkRate, boolean copyAfter) {
+    return new MoveRequest(
+        OLD, NEW, List.of(), List.of(), 0, 0, 0, false, false, List.of(), 0, linkRate, copyAfter);
+  }
+
+  private String limit(long linkRate) {
+    var limits = new MoveLimits(0, 0, 0, linkRate);
+    return this.<Reply>ask((operator, done) -> operator.limitMove(limits, done)).getReason();
+  }
+
+  private long rateTo(String cluster, long overMs) {
+    long before = link.bytesTo(cluster);
+    scenario.runFor(overMs);
+    return (link.bytesTo(cluster) - before) * 1000 / overMs;
+  }
+
+  private void awaitCrossed(long bytes) {
+    scenario.runUntil("history crosses", () -> link.transferredBytesTo(NEW) > bytes);
+  }
+
+  private long bytesReadFromTheLeader() {
+    Incarnation server = leader().process();
+    var read = new ArrayList<Batch>();
+    while (read.size() < HISTORY / BATCH_BYTES) {
+      var answers = new ArrayList<Broker.Reading>();
+      server.run(
+          () ->
+              server
+                  .broker()
+                  .fetch(
+                      partition,
+                      read.size(),
+                      200_000,
+                      false,
+                      ReadMemory.unlimited(),
+                      answers::add));
+      scenario.runUntil("an answer", () -> !answers.isEmpty());
+      read.addAll(answers.getFirst().batches());
+    }
+    return read.stream().mapToLong(it -> it.getPayload().size()).sum();
+  }
+
+  private void keepWriting(long everyMs) {
+    realm.timeline().afterMs(everyMs, () -> keepWriting(everyMs));
+    if (realm.machine(route().getLeader()).process() != null) {
+      write(partition);
+    }
+  }
+
+  private void write(PartitionId to) {
+    var bytes = new byte[BATCH_BYTES];
+    random.nextBytes(bytes);
+    for (int i = 0; compressible && i < bytes.length; i++) {
+      bytes[i] &= 7;
+    }
+    var payload = ByteString.copyFrom(bytes);
+    var records =
+        Records.newBuilder().setCount(1).setPayload(payload).setChecksum(Digests.checksum(payload));
+    Request write = Requests.write(Entry.newBuilder().setRecords(records));
+    Incarnation server = realm.machine(scenario.route(to).getLeader()).process();
+    unanswered++;
+    server.run(() -> server.broker().call(to, write, _ -> unanswered--));
+  }
+}
