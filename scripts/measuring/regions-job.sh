@@ -2,7 +2,8 @@
 
 job_regions() {
   [[ $FAULT =~ ^(|halve|kill)$ ]] || fail "FAULT must be halve or kill, or empty"
-  local link_bytes=$((LINK_MBIT * 125000)) moved
+  local link_bytes=$((LINK_MBIT * 125000)) moved hold=(--hold)
+  [[ $HOLD != no ]] || hold=()
   up_options=(--own-addresses)
   servers_up
   connect_regions "$link_bytes"
@@ -14,7 +15,7 @@ job_regions() {
     --groups 1 --members 1 --lagging-groups 0 --min-value-bytes 1000 --max-value-bytes 1000 \
     --rate $((link_bytes * LIVE_PERCENT / 100000)) "$@"
 
-  start_move old new --hold ${LINK_RATE:+--link-rate "${LINK_RATE}B"}
+  start_move old new "${hold[@]}" ${LINK_RATE:+--link-rate "${LINK_RATE}B"}
   begin move
   strike_region "$link_bytes" &
   "$baton" move wait --local "$work/realm" --phase done --timeout "$MOVE_TIMEOUT" &>"$work/move.log" ||

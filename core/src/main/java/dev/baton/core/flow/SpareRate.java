@@ -39,7 +39,8 @@ public final class SpareRate {
 
   private final double leastBytesPerSecond;
   private final double firstBytesPerSecond;
-  private final boolean fillsAtOnce;
+  private final boolean isLongLink;
+  private boolean givesWayAtOnce;
   private double bytesPerSecond;
 
   /** For the queue that stands now. */
@@ -62,14 +63,19 @@ public final class SpareRate {
   }
 
   /**
-   * @param fillsAtOnce the least excess makes a long queue before the rate can fall, as on a long
-   *     link. So the length of a queue counts only once it has outlasted a fall
+   * @param isLongLink there the least excess makes a long queue before the rate can fall. So the
+   *     length of a queue counts only once it has outlasted a fall
    */
-  public SpareRate(double leastBytesPerSecond, double firstBytesPerSecond, boolean fillsAtOnce) {
-    this.fillsAtOnce = fillsAtOnce;
+  public SpareRate(double leastBytesPerSecond, double firstBytesPerSecond, boolean isLongLink) {
+    this.isLongLink = isLongLink;
     this.leastBytesPerSecond = leastBytesPerSecond;
     this.firstBytesPerSecond = firstBytesPerSecond;
     bytesPerSecond = firstBytesPerSecond;
+  }
+
+  /** For work that has no end, and so had better leave a long link unused than cost a packet. */
+  public void setGivesWayAtOnce(boolean atOnce) {
+    givesWayAtOnce = atOnce;
   }
 
   public double bytesPerSecond() {
@@ -103,7 +109,7 @@ public final class SpareRate {
    */
   public void onInterval(int queuePercent, long feedbackMs, long doublingMs, boolean heldBack) {
     sinceFallMs += INTERVAL_MS;
-    if (fillsAtOnce && queuePercent >= 100 && lastQueuePercent < 100) {
+    if (isLongLink && !givesWayAtOnce && queuePercent >= 100 && lastQueuePercent < 100) {
       // A burst of clients' packets, or a late heartbeat, is gone by the next interval.
       lastQueuePercent = 100;
       return;
@@ -115,7 +121,7 @@ public final class SpareRate {
         sinceFallMs = 0;
         // Work in large steps may seem to use nothing between them.
         double inUse = Math.clamp(used, bytesPerSecond / 2, bytesPerSecond);
-        double kept = fillsAtOnce && !hasFallen ? MOST_KEPT : kept(queuePercent);
+        double kept = isLongLink && !givesWayAtOnce && !hasFallen ? MOST_KEPT : kept(queuePercent);
         bytesPerSecond = (heldBack ? bytesPerSecond : inUse) * kept;
         hasFallen = true;
       }
@@ -142,7 +148,7 @@ public final class SpareRate {
   }
 
   private double rise(int queuePercent, long feedbackMs, long doublingMs) {
-    double firstDoublingMs = fillsAtOnce ? FEEDBACKS_TO_DOUBLE * feedbackMs : FIRST_DOUBLING_MS;
+    double firstDoublingMs = isLongLink ? FEEDBACKS_TO_DOUBLE * feedbackMs : FIRST_DOUBLING_MS;
     double doublingsPerMs =
         Math.min(2 * calmForMs / (firstDoublingMs * firstDoublingMs), 1.0 / doublingMs);
     return StrictMath.pow(2, doublingsPerMs * INTERVAL_MS * (100 - queuePercent) / 100);

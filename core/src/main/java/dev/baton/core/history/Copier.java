@@ -381,6 +381,9 @@ final class Copier {
     flows.forEach(flow -> flow.spend(deposit));
     Allowance limit = links.limitFrom(source);
     limit.spend(deposit);
+    Route route = job.replica().route();
+    links.onRead(
+        source, Routes.isStandby(route, host.node()) && !Routes.isPlannedOn(route, host.cluster()));
     reading++;
     Long beganAtMs = host.scheduler().nowMs();
     Deque<Long> reads = readsBySource.computeIfAbsent(source, _ -> new ArrayDeque<>());

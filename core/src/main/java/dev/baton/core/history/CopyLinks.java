@@ -1,10 +1,12 @@
 package dev.baton.core.history;
 
 import dev.baton.core.flow.Allowance;
+import dev.baton.core.flow.SpareRate;
 import dev.baton.core.leg.Host;
 import dev.baton.core.peer.ClusterLink;
 import dev.baton.core.peer.Link;
 import dev.baton.core.peer.WayQueue;
+import dev.baton.core.port.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,14 +23,16 @@ final class CopyLinks {
   private static final long WANTED_FOR_MS = 2_000;
 
   private static final class Way {
+    final SpareRate rate;
     final BackgroundPacer pacer;
     final BackgroundPacer.Flow flow;
 
     /** By holder. */
     final Map<Integer, Long> wantedAtMs = new TreeMap<>();
 
-    Way(BackgroundPacer pacer, Runnable wake) {
-      this.pacer = pacer;
+    Way(Scheduler scheduler, SpareRate rate, Runnable wake) {
+      this.rate = rate;
+      pacer = new BackgroundPacer(scheduler, rate);
       flow = pacer.flow(BackgroundPacer.Work.COPY, wake);
     }
   }
@@ -46,13 +50,22 @@ final class CopyLinks {
 
   /** The flow for reads from a holder. It is shared with the other nodes of that cluster. */
   BackgroundPacer.Flow from(int holder) {
+    return wayFrom(holder).flow;
+  }
+
+  /** A standby's copies give way as its entries do. */
+  void onRead(int holder, boolean isForStandby) {
+    wayFrom(holder).rate.setGivesWayAtOnce(isForStandby);
+  }
+
+  private Way wayFrom(int holder) {
     Link link = host.directory().link(holder);
     Way way =
         ways.computeIfAbsent(
             link == null ? host.cluster() : link.info.getCluster(),
             _ -> newWay(link == null ? 0 : link.delay.roundTripMs()));
     way.wantedAtMs.put(holder, host.scheduler().nowMs());
-    return way.flow;
+    return way;
   }
 
   /** This node's share of an operator's limit on the link to the holder's cluster. */
@@ -86,6 +99,6 @@ final class CopyLinks {
   }
 
   private Way newWay(long roundTripMs) {
-    return new Way(new BackgroundPacer(host.scheduler(), WayQueue.newRate(roundTripMs)), wake);
+    return new Way(host.scheduler(), WayQueue.newRate(roundTripMs), wake);
   }
 }

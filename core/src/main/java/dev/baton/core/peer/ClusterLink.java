@@ -193,6 +193,7 @@ public final class ClusterLink {
     }
     if (backgroundRate == null) {
       backgroundRate = WayQueue.newRate(leastRoundTripMs);
+      backgroundRate.setGivesWayAtOnce(true);
     }
     var queue = WayQueue.of(directory, links(), false, heldBack, scheduler.nowMs());
     backgroundRate.onCarried(usedPerSecond, 0);
