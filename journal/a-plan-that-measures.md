@@ -37,6 +37,9 @@ Six nodes and the clients shared four cores of a busy machine, with the data in 
 | None, on a real disk | 1.1 GB | 31 | 32 | Final |
 | None | 1.6 GB | 22 | 28 | Final |
 | 40 Mbit/s, 80 ms | 120 MB | 42 | 46 | First guess |
+| 25 Mbit/s, 150 ms | 60 MB | 40 | 38 | Final |
+| 60 Mbit/s, 30 ms | 170 MB | 40 | 34 | Final |
+| 15 Mbit/s, 80 ms | 200 MB that compress to a fifth | 37 | 42 | Final |
 
 Trials found 5.0 MB/s of a 40 Mbit/s link, and 11.5, 20.1, 25.0, 29.2 and 44.9 MB/s of disks rationed to 12, 20, 25, 30 and 45.
 The worst write during a plan took 0.11 to 0.44 s, against 0.02 to 0.06 before it. That includes the command's own start on the same cores.
@@ -46,4 +49,4 @@ The worst write during a plan took 0.11 to 0.44 s, against 0.02 to 0.06 before i
 - The first trial of the disk shrank its writes whenever one was slow. On full cores it ended at 64 kB a sync, and found 2 MB/s. Small writes now keep growing.
 - Run beside the link's trial, it found 85 MB/s for memory. Trials now take turns.
 - The time until writes have moved is still only a model. It said 3 s where full cores took 7 to 28.
-- The status's time left leaves out the last flushes and checks, so it is a few seconds short.
+- The status's time left leaves out the last flushes and checks. In mid-move it was mostly 2 to 7 s short, and on the slowest disks 20.

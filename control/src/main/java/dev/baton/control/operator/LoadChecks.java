@@ -23,19 +23,22 @@ record LoadChecks(Move move, Measured measured, List<Risk> accepted) {
    */
   Optional<Check> link() {
     if (measured.toTarget() == 0) {
-      return Optional.empty();
+      String detail =
+          "it could not be tried, as with nodes before 0.11.0, so the time leaves it out";
+      return Optional.of(new Check("link", Result.WARNING, detail))
+          .filter(_ -> measured.isDistant() && !measured.disks().isEmpty());
     }
     long limit = move.getLinkBytesPerSecond();
     // Under a limit the trial does not show what clients could get of the link.
     boolean isKnown = limit == 0 || measured.linkWasFull();
     String found =
-        "%d ms apart, it carried %s%s to %s and %s back; writes are %s, and %s at the day's peak"
+        "%d ms apart, it carried %s%s to %s%s; writes are %s, and %s at the day's peak"
             .formatted(
                 measured.roundTripMs(),
                 isKnown ? "" : "within --link-rate ",
                 rate(measured.toTarget()),
                 move.getTo(),
-                rate(measured.toSource()),
+                measured.toSource() == 0 ? "" : " and " + rate(measured.toSource()) + " back",
                 rate(measured.writes()),
                 rate(measured.peak()));
     if (measured.isDistant()

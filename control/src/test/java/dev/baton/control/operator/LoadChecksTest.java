@@ -35,6 +35,13 @@ class LoadChecksTest {
   }
 
   @Test
+  void aDistantLinkThatCouldNotBeTriedIsNoted() {
+    var measured = new Measured(80, 0, 0, false, Map.of(1, 50 * MB), 0, false, 0, 0, 0, 1);
+
+    assertThat(link(HELD, measured).result()).isEqualTo(Result.WARNING);
+  }
+
+  @Test
   void aPastPeakOnlyWarns() {
     Check check = link(HELD, measured(80, true, MB, 20 * MB));
 
