@@ -34,8 +34,8 @@ Its producer retries at B, and it is stored once. Only the way back is lost. A n
 
 The copy's table of producers is thus exact, and judges all other batches as it does after the cut. It comes from the imported headers alone.
 
-**3. Every batch that goes to Kafka has a producer id.** The leader gives a batch without one an id of its term, and the next sequence. So it can send that again after Kafka's leader has died.
-When its own term ends, it passes the numbered batches to the next leader, as any idempotent producer would, and only then answers. Later batches wait for that (`BatchLines`).
+**3. Every batch that goes to Kafka has a producer id.** The leader merges the waiting batches that have none, and gives the result an id of its term and the next sequence. So it can send that again after Kafka's leader has died.
+When its own term ends, it passes that batch to the next leader, as any idempotent producer would, and only then answers. Later batches wait for that (`BatchLines`).
 
 **4. The fence precedes the cut.** A batch is **direct** if its producer id is not one that Baton gave out. The route says whether the copy has been **quiet**, with no direct batch for a while.
 Once a whole topic is, the mover has others' rights to write it removed, and then wishes for the cut. `Adopt` needs that wish, a quiet copy and no open transaction.
@@ -93,6 +93,6 @@ The patches `front-*` and `write-back-*` in `tools/sim/mutants` each leave a rul
 
 ## What is missing
 
-- A producer has one batch in flight to Kafka, and all producers without idempotence count as one. So each gets one batch for each round trip while the partition is fronted.
+- While a partition is fronted, an idempotent producer gets one batch to Kafka for each round trip. All others together get 256 KiB for each round trip and commit.
 - A forwarded batch that Kafka lets expire before it is imported is never acknowledged.
 - While fronted, a fetch from beyond Kafka's end waits, and is called out of range only after the cut.

@@ -3,7 +3,6 @@ package dev.baton.core.service;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.SourceKafka.Appended;
 import dev.baton.core.api.SourceKafka.Failed;
-import dev.baton.core.api.SourceKafka.Merged;
 import dev.baton.core.api.SourceKafka.Rejected;
 import dev.baton.core.api.SourceKafka.Stored;
 import dev.baton.core.model.Adoptions;
@@ -14,7 +13,6 @@ import dev.baton.core.proto.KafkaBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -27,8 +25,6 @@ import java.util.function.LongSupplier;
  * {@link WriteBack} has found at Kafka's end.
  */
 final class BackWriter {
-  private static final int MAX_MERGED_BYTES = 256 << 10;
-
   private final FrontedPartition partition;
   private final OffsetWaits waits;
   private final LongSupplier foundTo;
@@ -37,8 +33,11 @@ final class BackWriter {
   private final long cutOffset;
   private long nextOffset;
 
-  /** It is halved whenever Kafka rejects a merged batch. */
-  private int mergedBytes = MAX_MERGED_BYTES;
+  /** It is halved whenever Kafka finds a merged batch too large. */
+  private int mergedBytes = Fronts.MAX_MERGED_BYTES;
+
+  /** What it has taken of the node's memory. */
+  private long heldBytes;
 
   private boolean busy = true;
   private boolean stopped;
@@ -91,6 +90,11 @@ final class BackWriter {
       failure.onPassed();
       return;
     }
+    // With no room, the next write or fetch tries again.
+    if (!partition.node().returning.take(mergedBytes)) {
+      return;
+    }
+    heldBytes = mergedBytes;
     busy = true;
     partition
         .node()
@@ -121,21 +125,23 @@ final class BackWriter {
   }
 
   private void merge(List<Batch> batches) {
+    List<ByteString> payloads = batches.stream().map(Batch::getPayload).toList();
+    hold(payloads.stream().mapToLong(ByteString::size).sum());
     if (batches.isEmpty()) {
       startAgain("Baton cannot read its offset " + nextOffset);
-    } else if (batches.size() == 1) {
-      send(batches.getFirst().getPayload(), batches);
     } else {
-      List<ByteString> payloads = batches.stream().map(Batch::getPayload).toList();
-      Consumer<Merged> sendMerged = it -> send(it.batch(), batches.subList(0, it.batches()));
-      partition
-          .node()
-          .ask(kafka -> kafka.merge(payloads, sendMerged), it -> startAgain(it.cause()));
+      partition.node().merge(payloads, it -> send(it.batch(), batches.subList(0, it.batches())));
     }
+  }
+
+  private void hold(long bytes) {
+    partition.node().returning.giveBack(heldBytes - bytes);
+    heldBytes = bytes;
   }
 
   private void send(ByteString batch, List<Batch> parts) {
     if (isOver()) {
+      hold(0);
       return;
     }
     long endOffset = parts.getLast().getBaseOffset() + parts.getLast().getCount();
@@ -145,6 +151,7 @@ final class BackWriter {
   }
 
   private void onAppended(Appended appended, long endOffset, boolean isMerged) {
+    hold(0);
     switch (appended) {
       case Stored(long offset) when offset == nextOffset -> {
         failure.onPassed();
@@ -155,7 +162,8 @@ final class BackWriter {
       case Stored(long offset) ->
           startAgain("Kafka gave offset %d the offset %d".formatted(nextOffset, offset));
       case Rejected rejected -> {
-        mergedBytes = isMerged ? Math.ceilDiv(mergedBytes, 2) : mergedBytes;
+        mergedBytes =
+            isMerged && rejected.isTooLarge() ? Math.ceilDiv(mergedBytes, 2) : mergedBytes;
         startAgain(rejected.reason());
       }
       case Failed failed -> startAgain(failed.cause());

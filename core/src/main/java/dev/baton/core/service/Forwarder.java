@@ -43,10 +43,17 @@ final class Forwarder {
   /** Both Kafka and the copy remember the offsets of so many of a producer's batches. */
   private static final int MAX_AHEAD_OF_COPY = 5;
 
-  /** All producers without idempotence share one line. */
-  private static final int MAX_LINE = 4_096;
+  /** Of one producer. Stock clients have five in flight on each connection. */
+  private static final int MAX_LINE = 100;
 
   private static final long EXPIRY_CHECK_MS = 1_000;
+
+  static final Reply DAMAGED =
+      Replies.of(Status.OVERLOADED, "the batch was damaged on its way to the leader");
+  static final Reply NOT_TAKEN =
+      Replies.of(Status.OVERLOADED, "Kafka does not take the partition's writes");
+  static final Reply MAY_BE_STORED =
+      Replies.of(Status.OUTCOME_UNKNOWN, "Kafka may have stored the batch");
 
   private static final Reply GAP =
       Replies.of(Status.SEQUENCE_GAP, "the batch before this one has not been stored");
@@ -121,10 +128,7 @@ final class Forwarder {
     enqueue(batch, reply -> outOfOrder.answerOrPark(batch, reply, done));
   }
 
-  /**
-   * If a batch fails, those behind it are answered next, in their order. They have never been sent
-   * if they are {@code SEQUENCE_GAP}.
-   */
+  /** The same with no such wait. */
   void enqueue(Records batch, Consumer<Reply> done) {
     long id = batch.getProducerId();
     Pending same = find(id, batch.getProducerEpoch(), batch.getFirstSequence());
@@ -137,7 +141,7 @@ final class Forwarder {
       done.accept(refusal);
     } else if (lines.getOrDefault(id, List.of()).size() == MAX_LINE
         || !node.written.take(batch.getSerializedSize())) {
-      done.accept(Replies.of(Status.OVERLOADED, "too many batches await Kafka"));
+      done.accept(Fronts.NO_ROOM);
     } else {
       var pending = new Pending(batch, node.nowMs());
       pending.waiters.add(done);
@@ -203,7 +207,7 @@ final class Forwarder {
     if (stopped) {
       return Replies.of(Status.NO_LEADER);
     } else if (!Payloads.areIntact(batch)) {
-      return Replies.of(Status.OVERLOADED, "the batch was damaged on its way to the leader");
+      return DAMAGED;
     } else if (refusing.contains(batch.getProducerId())) {
       return Replies.of(Status.NOT_YET, "a batch of this producer is being refused");
     }
@@ -307,8 +311,7 @@ final class Forwarder {
   private void giveUp(long id, Reply ifUnsent) {
     List<Pending> line = lines.remove(id);
     if (line != null) {
-      Reply unknown = Replies.of(Status.OUTCOME_UNKNOWN, "Kafka may have stored the batch");
-      line.forEach(it -> answer(it, it.wasSent ? unknown : ifUnsent));
+      line.forEach(it -> answer(it, it.wasSent ? MAY_BE_STORED : ifUnsent));
     }
   }
 
@@ -325,7 +328,7 @@ final class Forwarder {
     for (long id : List.copyOf(lines.keySet())) {
       List<Pending> line = lines.get(id);
       if (line != null && line.getFirst().sinceMs <= sinceMs) {
-        giveUp(id, Replies.of(Status.OVERLOADED, "Kafka does not take the partition's writes"));
+        giveUp(id, NOT_TAKEN);
       }
     }
     expireLater();

@@ -96,7 +96,7 @@ final class FrontService implements Service {
     } else if (partition.node().written.take(request.getSerializedSize())) {
       held.add(new Held(request, done));
     } else {
-      done.accept(Replies.of(Status.OVERLOADED, "too many batches await Kafka"));
+      done.accept(Fronts.NO_ROOM);
     }
   }
 
@@ -232,9 +232,10 @@ final class FrontService implements Service {
         isActive && upstream.getPhase() == Upstream.Phase.SHADOWING && upstream.hasWish();
     boolean writesBack = isActive && upstream.getPhase() == Upstream.Phase.ADOPTED;
     if (forwarding != null && !forwards) {
-      FrontCopy ended = forwarding.copy();
+      Forwarding ended = forwarding;
       forwarding = null;
-      ended.stop();
+      ended.numbered().stop();
+      ended.copy().stop();
     }
     if (writeBack != null && !writesBack) {
       writeBack.stop();

@@ -9,12 +9,17 @@ import dev.baton.core.api.SourceKafka.Appended;
 import dev.baton.core.api.SourceKafka.Failed;
 import dev.baton.core.api.SourceKafka.Fetched;
 import dev.baton.core.api.SourceKafka.Measured;
+import dev.baton.core.api.SourceKafka.Merged;
 import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -29,6 +34,11 @@ final class Fronts {
 
   /** Each fetches about a megabyte, which then waits for its share of the background pace. */
   private static final int HISTORY_FETCHES = 16;
+
+  /** Of the batches that are merged into one for Kafka. */
+  static final int MAX_MERGED_BYTES = 256 << 10;
+
+  static final Reply NO_ROOM = Replies.of(Status.OVERLOADED, "too many batches await Kafka");
 
   private static final Failed NOT_CONNECTED = new Failed("this node has not connected to Kafka");
 
@@ -65,6 +75,9 @@ final class Fronts {
   /** Of batches that were fetched near Kafka's end, and have yet to commit. */
   final Memory fetched;
 
+  /** Of batches that have been read to be written back. */
+  final Memory returning;
+
   private final CatalogCopy catalog;
   private final Broker broker;
   private final Queue<Consumer<Runnable>> awaitingTurns = new ArrayDeque<>();
@@ -86,6 +99,7 @@ final class Fronts {
     long limit = Math.clamp(host.heapBytes() / 32, 4 << 20, 128 << 20);
     written = new Memory(host.scheduler().scale().ofTraffic(limit));
     fetched = new Memory(host.scheduler().scale().ofTraffic(limit));
+    returning = new Memory(host.scheduler().scale().ofTraffic(limit));
     freeTurns = host.scheduler().scale().ofPartitions(HISTORY_FETCHES);
   }
 
@@ -105,6 +119,16 @@ final class Fronts {
       host.scheduler().after(RETRY_MS, () -> failed.accept(NOT_CONNECTED));
     } else {
       call.accept(kafka);
+    }
+  }
+
+  /** The answer may come at once. */
+  void merge(List<ByteString> batches, Consumer<Merged> done) {
+    SourceKafka kafka = catalog.source();
+    if (kafka == null || batches.size() == 1) {
+      done.accept(new Merged(batches.getFirst(), 1));
+    } else {
+      kafka.merge(batches, done);
     }
   }
 

@@ -20,6 +20,7 @@ import dev.baton.core.proto.Transaction;
 import dev.baton.core.proto.Trim;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.Upstream.Phase;
+import dev.baton.core.proto.UpstreamChange;
 import dev.baton.sim.adoption.Adoption;
 import dev.baton.sim.adoption.KafkaLog;
 import dev.baton.sim.adoption.KafkaLog.Origin;
@@ -33,6 +34,7 @@ import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -249,6 +251,38 @@ class FrontStoriesTest extends Stories {
   }
 
   @Test
+  void forwardingKeepsUpWithManyPlainBatchesForEachRoundTrip() {
+    front(Map.of());
+    log.limitBatches(1_000);
+    kafka.setWeather(new ModelKafka.Weather(0, 1, 30));
+    Writer writer = stage.plainWriter(partition).writeEvery(3);
+    scenario.runFor(5_000);
+
+    stage.check();
+    assertThat(writer.failures()).isEmpty();
+    assertThat(writer.longestWaitMs()).isLessThan(1_000);
+  }
+
+  @Test
+  void writersGoOnWithoutKafkaOnceItIsAbandoned() {
+    front(Map.of());
+    List<Writer> writers = steadyWriters();
+    scenario.runFor(500);
+    log.failOver(600_000);
+    scenario.runFor(2_000);
+    var abandon = UpstreamChange.Abandon.newBuilder().setResumeOffset(1_000_000);
+    stage.call(
+        partition,
+        Requests.write(
+            Entry.newBuilder().setUpstream(UpstreamChange.newBuilder().setAbandon(abandon))));
+    scenario.runFor(1_000);
+
+    stage.check();
+    assertThat(writers).allMatch(it -> Collections.max(it.offsets().values()) > 1_000_000);
+    assertThat(writers).allMatch(it -> it.offsets().size() > 20);
+  }
+
+  @Test
   void aBatchThatKafkaRejectsFailsAlone() {
     front(Map.of());
     log.reject(it -> it.number() == 2);
@@ -315,7 +349,7 @@ class FrontStoriesTest extends Stories {
   @Test
   void aCutImportsWhatKafkaHasAcknowledged() {
     front(Map.of());
-    scenario.runFor(3_000);
+    scenario.runFor(8_000);
     kafka.delayFetches(800);
     stage.writeDirectly(partition, _ -> {});
     scenario.runFor(100);

@@ -216,7 +216,7 @@ public final class Adoption {
                 () -> {
                   Reply bounds = bounds(partition);
                   promises.checkBaton(read(partition, bounds), bounds.getStartOffset());
-                  return upstream(partition).getWish().getReleased()
+                  return !Adoptions.isUnreleased(scenario.route(partition))
                       ? null
                       : promises.whyKafkaDiffers(
                           kafka.log(partition).committed(),

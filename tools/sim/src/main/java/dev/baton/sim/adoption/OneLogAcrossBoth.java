@@ -47,8 +47,11 @@ final class OneLogAcrossBoth {
 
   /** A stored batch also spans the unused offsets before it. */
   void shown(Batch batch) {
-    Tag tag = Tag.of(batch.getPayload());
-    shown(tag, batch.getBaseOffset() + batch.getCount() - tag.count());
+    long offset = batch.getBaseOffset() + batch.getCount();
+    for (Tag tag : Tag.allOf(batch.getPayload()).reversed()) {
+      offset -= tag.count();
+      shown(tag, offset);
+    }
   }
 
   private void shown(Tag tag, long offset) {
@@ -63,10 +66,9 @@ final class OneLogAcrossBoth {
     readFrom = startOffset;
     var stored = new HashSet<Tag>();
     lastAcknowledged.clear();
-    for (Batch batch : batches) {
-      Tag tag = Tag.of(batch.getPayload());
+    batches.forEach(this::shown);
+    for (Tag tag : batches.stream().flatMap(it -> Tag.allOf(it.getPayload()).stream()).toList()) {
       require(!refused.contains(tag), () -> tag + " was refused, and is stored");
-      shown(batch);
       stored.add(tag);
       if (acknowledged.contains(tag) || idempotent.contains(tag.writer())) {
         Tag before = lastAcknowledged.put(tag.writer(), tag);

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Writer {
   private static final int IN_FLIGHT = 5;
+
+  /** librdkafka allows a million. */
+  private static final int PLAIN_IN_FLIGHT = 1_000;
+
   private static final int RETRY_MS = 50;
 
   /** Longer than Baton holds a batch for Kafka. */
@@ -143,6 +147,10 @@ public final class Writer {
     return producerId >= 0;
   }
 
+  private int inFlight() {
+    return isIdempotent() ? IN_FLIGHT : PLAIN_IN_FLIGHT;
+  }
+
   private void number(Sent batch) {
     batch.epoch = epoch;
     batch.sequence = nextSequence;
@@ -154,7 +162,7 @@ public final class Writer {
         dice.between(0, 2_000 * meanMs),
         () -> {
           if (isSteady) {
-            if (unanswered.size() < 2 * IN_FLIGHT) {
+            if (unanswered.size() < 2 * inFlight()) {
               write();
             }
             writeLater(meanMs);
@@ -183,7 +191,7 @@ public final class Writer {
     }
     Connection through = connection;
     unanswered.stream()
-        .limit(IN_FLIGHT)
+        .limit(inFlight())
         .filter(it -> !it.isInFlight)
         .toList()
         .forEach(it -> send(through, it));
