@@ -37,16 +37,13 @@ final class Applications implements AutoCloseable {
   Applications(FrontedKafka kafka) throws Exception {
     var ofMembers = new HashMap<>(kafka.login("shop"));
     ofMembers.put("heartbeat.interval.ms", "300");
-    var ofWriters = new HashMap<>(kafka.login("shop"));
-    // The way back takes one batch a round trip, which a test's machine must be able to keep up.
-    ofWriters.put("linger.ms", "40");
     for (String name : NAMES) {
       List<TopicPartition> partitions = kafka.createTopic(name, 2);
       all.add(
           new Application(
               name,
               partitions,
-              new CountingWriter(kafka.direct(), ofWriters, partitions),
+              new CountingWriter(kafka.direct(), kafka.login("shop"), partitions),
               new CountingGroup(name, kafka.direct(), ofMembers, partitions)));
     }
     awaitProgress();

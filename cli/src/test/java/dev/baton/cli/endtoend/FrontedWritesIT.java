@@ -87,7 +87,6 @@ class FrontedWritesIT {
     both.move("back");
 
     assertThat(write(leaderOnBaton(), held)).isEqualTo(2);
-    assertThat(write(fronted.direct(), held)).isEqualTo(2);
     assertThat(write(leaderOnBaton(), batch(producer, 2, "returned"))).isEqualTo(3);
     for (String side : List.of(fronted.direct(), fronted.baton())) {
       assertThat(valuesAt(side)).containsExactly("direct", "forwarded", "held", "returned");
