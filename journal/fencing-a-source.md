@@ -79,6 +79,7 @@ Only the first of each was built.
 | The fence of a group | Membership | A denial of `READ` spreads slowly, needs an authorizer, and cannot tell whether the group is empty |
 | Commits without members | The group moves | Forward them to Kafka until the release. One that lay at a paused node would lower the offset, and Kafka has no fence against that |
 | The protocol type | `baton` | `consumer` with an assignor of its own. Kafka 4 would convert that group for a KIP-848 member, and let its offsets expire |
+| A group that never had members, on leaving | Tell the operator to recreate it, as Kafka now dates its offsets from Baton's leave | Delete it and commit again. Nothing fences a late deletion, and it would take every offset |
 
 ## What is assumed of Kafka
 
