@@ -88,6 +88,7 @@ final class LoadTrial {
     var answer =
         PackedBatches.in(ByteBuffer.allocate(PackedBatches.roomFor(SAMPLE_BYTES)), _ -> false);
     answer.setTakesBlocks(true);
+    answer.setWantsCompression(true);
     host.store()
         .read(
             history.key(),
