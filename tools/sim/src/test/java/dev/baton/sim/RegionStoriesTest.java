@@ -276,6 +276,15 @@ class RegionStoriesTest extends OperatorStories {
     return link.transferredBytesTo(NEW) - triedBytes;
   }
 
+  @Test
+  void aMoveWhoseWritesExceedTheLinkIsRefused() {
+    begin(1, LINK);
+    keepWriting(1_000L * BATCH_BYTES / (LINK / 2));
+    link.setBytesPerSecond(LINK / 3);
+
+    assertThat(start(move(0, false)).getReason()).endsWith("add --accept link");
+  }
+
   private void begin(int partitions, long historyBytes) {
     begin(Layout.roomy(3, 3), partitions, historyBytes, 80);
   }
