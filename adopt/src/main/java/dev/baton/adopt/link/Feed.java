@@ -7,8 +7,10 @@ import org.apache.kafka.common.Node;
 interface Feed extends AutoCloseable {
   void start();
 
-  /** Where changes of metadata are sent, as far as is known. */
-  Node controller();
+  /** The active one, as far as is known. A client knows none. */
+  default Node controller() {
+    return Node.noNode();
+  }
 
   /** Why the latest view may be old, or nothing. */
   String problem();

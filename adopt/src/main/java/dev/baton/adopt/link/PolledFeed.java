@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,7 +38,7 @@ final class PolledFeed implements Feed {
   private long polls;
   private long lastCopied = -1;
   private long configsAtNanos = System.nanoTime();
-  private volatile Node controller = Node.noNode();
+
   private volatile String problem = "Kafka's brokers have not answered yet";
   private volatile long currentAtNanos = System.nanoTime();
   private volatile boolean closed;
@@ -58,11 +57,6 @@ final class PolledFeed implements Feed {
   @Override
   public void start() {
     Thread.ofPlatform().name("kafka-feed").daemon().start(this::run);
-  }
-
-  @Override
-  public Node controller() {
-    return controller;
   }
 
   @Override
@@ -130,7 +124,7 @@ final class PolledFeed implements Feed {
       }
       lastCopied = before.offset();
       configsAtNanos = wantsConfigs ? askedAtNanos : configsAtNanos;
-      controller = polled.controller();
+
       problem = "";
       currentAtNanos = askedAtNanos;
       listener.accept(view);

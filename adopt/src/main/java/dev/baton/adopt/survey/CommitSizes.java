@@ -16,6 +16,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 
@@ -25,25 +26,30 @@ final class CommitSizes {
   private static final int COMMIT_BYTES = 270;
 
   /** A broker's groups together may have more offsets than one answer may hold. */
-  private static final int GROUPS_IN_A_REQUEST = 50;
+  static final int GROUPS_IN_A_REQUEST = 50;
 
   /** The plan must be answered before an operator's request times out. */
   private static final long PATIENCE_MS = 5_000;
 
   private final KafkaLink link;
+  private final int groupsInARequest;
   private final long deadlineMs = Time.SYSTEM.hiResClockMs() + PATIENCE_MS;
   private final Map<String, Long> byGroup = new ConcurrentHashMap<>();
   private final Map<TopicPartition, Long> byPartition = new ConcurrentHashMap<>();
   private final AtomicInteger unmeasured = new AtomicInteger();
 
-  private CommitSizes(KafkaLink link) {
+  private CommitSizes(KafkaLink link, int groupsInARequest) {
+    this.groupsInARequest = groupsInARequest;
     this.link = link;
   }
 
   /** {@code groups} are those that each broker coordinates. The result never fails. */
   static CompletableFuture<CommitSizes> measure(
-      KafkaLink link, List<Node> brokers, Function<Node, List<String>> groups) {
-    var sizes = new CommitSizes(link);
+      KafkaLink link,
+      List<Node> brokers,
+      int groupsInARequest,
+      Function<Node, List<String>> groups) {
+    var sizes = new CommitSizes(link, groupsInARequest);
     brokers.forEach(it -> sizes.unmeasured.addAndGet(groups.apply(it).size()));
     return CompletableFuture.allOf(
             brokers.stream()
@@ -74,7 +80,8 @@ final class CommitSizes {
       return CompletableFuture.allOf();
     }
     var request = new OffsetFetchRequestData();
-    for (String id : groups.subList(first, Math.min(first + GROUPS_IN_A_REQUEST, groups.size()))) {
+    List<String> asked = groups.subList(first, Math.min(first + groupsInARequest, groups.size()));
+    for (String id : asked) {
       request
           .groups()
           .add(new OffsetFetchRequestData.OffsetFetchRequestGroup().setGroupId(id).setTopics(null));
@@ -82,11 +89,11 @@ final class CommitSizes {
     return link.send(broker, OffsetFetchRequest.Builder.forTopicNames(request, false))
         .thenCompose(
             response -> {
-              ((OffsetFetchResponseData) response.data())
-                  .groups().stream()
-                      .filter(it -> it.errorCode() == Errors.NONE.code())
-                      .forEach(this::add);
-              return ask(broker, groups, first + GROUPS_IN_A_REQUEST);
+              asked.stream()
+                  .map(((OffsetFetchResponse) response)::group)
+                  .filter(it -> it.errorCode() == Errors.NONE.code())
+                  .forEach(this::add);
+              return ask(broker, groups, first + groupsInARequest);
             });
   }
 

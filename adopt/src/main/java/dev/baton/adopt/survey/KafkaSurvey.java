@@ -1,24 +1,19 @@
 package dev.baton.adopt.survey;
 
 import static dev.baton.adopt.survey.Objections.check;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 import static org.apache.kafka.common.internals.Topic.GROUP_METADATA_TOPIC_NAME;
 
-import dev.baton.adopt.fence.Fences;
 import dev.baton.adopt.importer.OffsetsLog;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.adopt.link.KafkaView;
-import dev.baton.adopt.link.KafkaWriter;
+import dev.baton.adopt.survey.BrokerQuestions.Writer;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.model.Sizes;
 import dev.baton.kafka.admin.ForeignSettings;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -39,23 +34,11 @@ import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
-import org.apache.kafka.common.message.DescribeLogDirsRequestData;
-import org.apache.kafka.common.message.DescribeLogDirsResponseData;
-import org.apache.kafka.common.message.DescribeProducersRequestData;
-import org.apache.kafka.common.message.DescribeProducersResponseData;
-import org.apache.kafka.common.message.ListGroupsRequestData;
-import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
-import org.apache.kafka.common.message.ListTransactionsRequestData;
-import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
-import org.apache.kafka.common.requests.DescribeLogDirsRequest;
-import org.apache.kafka.common.requests.DescribeProducersRequest;
-import org.apache.kafka.common.requests.ListGroupsRequest;
-import org.apache.kafka.common.requests.ListTransactionsRequest;
 import org.apache.kafka.metadata.ControllerRegistration;
 
 /** Asks Kafka's own nodes what its metadata log does not say. It changes nothing. */
@@ -77,12 +60,11 @@ public final class KafkaSurvey implements AutoCloseable {
       Map<TopicPartition, Long> commitBytes,
       long unreadLogs) {}
 
-  private record Writer(String topic, KafkaWriter producer, boolean hasMarker) {}
-
   private final Supplier<KafkaView> latest;
   private final KafkaSettings settings;
   private final KafkaLink toBrokers;
   private final KafkaLink toControllers;
+  private final BrokerQuestions questions;
   private final OldFormats oldFormats;
 
   public KafkaSurvey(KafkaCluster kafka) {
@@ -94,6 +76,7 @@ public final class KafkaSurvey implements AutoCloseable {
     this.latest = latest;
     this.settings = settings;
     this.toBrokers = toBrokers;
+    questions = new BrokerQuestions(toBrokers);
     oldFormats = new OldFormats(toBrokers);
     toControllers = new KafkaLink("survey-controllers", settings.forControllers());
   }
@@ -123,25 +106,18 @@ public final class KafkaSurvey implements AutoCloseable {
   public CompletableFuture<Outcome> examine(List<KafkaPartition> taken, long wallClockMs) {
     KafkaView view = latest.get();
     if (view.polled().isPresent()) {
-      return examineAsClient(view, taken, wallClockMs);
+      return new ClientSurvey(questions, oldFormats, settings).examine(view, taken, wallClockMs);
     }
-    var transactions = transactionalIds(view.liveBrokers());
-    var groups = groups(view.liveBrokers());
+    var transactions = questions.transactionalIds(view.liveBrokers());
+    var groups = questions.groups(view.liveBrokers());
     var commits =
         groups.thenCompose(
-            listed ->
-                CommitSizes.measure(
-                    toBrokers,
-                    view.liveBrokers(),
-                    broker ->
-                        listed.given().getOrDefault(broker.id(), List.of()).stream()
-                            .map(ListedGroup::groupId)
-                            .toList()));
+            it -> questions.commits(view.liveBrokers(), it, CommitSizes.GROUPS_IN_A_REQUEST));
     List<KafkaPartition> ofGroups = offsetsPartitions(view);
     List<KafkaPartition> all = Stream.concat(taken.stream(), ofGroups.stream()).toList();
-    var writers = writers(view.liveBrokers(), all);
+    var writers = questions.writers(view.liveBrokers(), all);
     var formats = oldFormats.among(all, view);
-    var sizes = sizes(view.liveBrokers());
+    var sizes = questions.sizes(view.liveBrokers());
     var rights = missingRights(view.liveBrokers());
     return CompletableFuture.allOf(transactions, writers, commits, sizes, formats, rights)
         .thenApply(
@@ -168,7 +144,10 @@ public final class KafkaSurvey implements AutoCloseable {
                           "Baton's user has a broker's rights on the cluster"),
                       transactional.toTopics(),
                       transactional.toGroups(),
-                      ofGroups(groups.join(), commits.join(), ofGroups.size()),
+                      ofGroups(
+                          groups.join(),
+                          commits.join(),
+                          oversized(commits.join(), ofGroups.size())),
                       formats(formats.join()),
                       Check.of(
                           "health",
@@ -186,100 +165,19 @@ public final class KafkaSurvey implements AutoCloseable {
             });
   }
 
-  /** A broker that refuses a question for want of a right is named by the check of the rights. */
-  private CompletableFuture<Outcome> examineAsClient(
-      KafkaView view, List<KafkaPartition> taken, long wallClockMs) {
-    var transactions = transactionalIds(view.liveBrokers());
-    var groups = groups(view.liveBrokers());
-    var writers = writers(view.liveBrokers(), taken);
-    var formats = oldFormats.among(taken, view);
-    var sizes = sizes(view.liveBrokers());
-    var rights = new ClientRights(Fences.principalOf(settings)).check(toBrokers, view);
-    return CompletableFuture.allOf(transactions, groups, writers, formats, sizes, rights)
-        .thenApply(
-            _ -> {
-              var checks = new ArrayList<>(rights.join());
-              boolean hasRights = checks.stream().noneMatch(it -> it.result() == Result.BLOCKED);
-              Optional<String> silent =
-                  groups
-                      .join()
-                      .firstMissing()
-                      .or(() -> writers.join().firstMissing().filter(_ -> hasRights));
-              checks.add(
-                  check(
-                      "brokers",
-                      silent.stream(),
-                      "all " + view.liveBrokers().size() + " that are up answer"));
-              if (hasRights) {
-                checks.add(
-                    transactional(
-                            withUnlisted(transactions.join(), writers.join()),
-                            writers.join(),
-                            wallClockMs)
-                        .toTopics());
-                checks.add(
-                    check(
-                        "groups",
-                        unsupported(groups.join()),
-                        "Baton can take all of Kafka's groups"));
-                checks.add(
-                    Check.of(
-                        "members",
-                        Result.WARNING,
-                        withMembers(groups.join())
-                            .map(
-                                "group '%s' still has members on Kafka; point them at Baton, or stop them"
-                                    ::formatted),
-                        "no group has members on Kafka"));
-                checks.add(formats(formats.join()));
-              }
-              checks.add(
-                  Check.of(
-                      "quotas",
-                      Result.WARNING,
-                      droppedQuotas(view),
-                      "Baton enforces the quotas that Kafka shows"));
-              return new Outcome(checks, largest(sizes.join()), Map.of(), formats.join().unread());
-            });
-  }
-
-  /** Kafka 2.8 lists no transactions, and later ones only those that the user may describe. */
-  private static Answers<Map<Long, String>> withUnlisted(
-      Answers<Map<Long, String>> listed, Answers<List<Writer>> writers) {
-    var ids = new HashMap<Long, String>();
-    writers.given().values().stream()
-        .flatMap(List::stream)
-        .filter(Writer::hasMarker)
-        .forEach(it -> ids.put(it.producer().producerId(), "" + it.producer().producerId()));
-    listed
-        .given()
-        .put(-1, ids); // The lowest key, so that the brokers' names replace these numbers.
-    return listed;
-  }
-
-  /** Baton's own membership, by which it holds a group that it has taken, has another type. */
-  private static Stream<String> withMembers(Answers<List<ListedGroup>> groups) {
-    return groups.given().values().stream()
-        .flatMap(List::stream)
-        .filter(
-            it ->
-                !Set.of("Empty", "Dead").contains(it.groupState())
-                    && !it.protocolType().equals(Fences.GROUP_PROTOCOL))
-        .map(ListedGroup::groupId)
-        .sorted();
-  }
-
   /** On the brokers that answer. */
   public CompletableFuture<List<String>> groupsWithMembers() {
-    return groups(latest.get().liveBrokers()).thenApply(it -> withMembers(it).toList());
+    return questions
+        .groups(latest.get().liveBrokers())
+        .thenApply(it -> ClientSurvey.withMembers(it).toList());
   }
 
   /** Of each partition's largest replica on the brokers that answer. */
   public CompletableFuture<Map<TopicPartition, Long>> sizes() {
-    return sizes(latest.get().liveBrokers()).thenApply(KafkaSurvey::largest);
+    return questions.sizes(latest.get().liveBrokers()).thenApply(KafkaSurvey::largest);
   }
 
-  private static Map<TopicPartition, Long> largest(Answers<Map<TopicPartition, Long>> sizes) {
+  static Map<TopicPartition, Long> largest(Answers<Map<TopicPartition, Long>> sizes) {
     var bytes = new HashMap<TopicPartition, Long>();
     sizes
         .given()
@@ -302,7 +200,7 @@ public final class KafkaSurvey implements AutoCloseable {
         .orElseThrow();
   }
 
-  private static Stream<String> droppedQuotas(KafkaView view) {
+  static Stream<String> droppedQuotas(KafkaView view) {
     return view.image().clientQuotas().entities().entrySet().stream()
         .flatMap(
             it -> ForeignSettings.ofQuotas(it.getKey(), it.getValue().quotas()).refused().stream())
@@ -316,7 +214,7 @@ public final class KafkaSurvey implements AutoCloseable {
         .map(it -> it.name() + " would wait, as Kafka is reassigning it or lacks a replica");
   }
 
-  private static TransactionalWriters transactional(
+  static TransactionalWriters transactional(
       Answers<Map<Long, String>> transactions, Answers<List<Writer>> writers, long wallClockMs) {
     var ids = new HashMap<Long, String>();
     transactions.given().values().forEach(ids::putAll);
@@ -388,58 +286,13 @@ public final class KafkaSurvey implements AutoCloseable {
         });
   }
 
-  private CompletableFuture<Answers<Map<Long, String>>> transactionalIds(List<Node> brokers) {
-    return Answers.of(
-        toBrokers,
-        brokers,
-        _ -> new ListTransactionsRequest.Builder(new ListTransactionsRequestData()),
-        response -> {
-          var answer = (ListTransactionsResponseData) response.data();
-          Errors.forCode(answer.errorCode()).maybeThrow();
-          var ids = new HashMap<Long, String>();
-          answer.transactionStates().forEach(it -> ids.put(it.producerId(), it.transactionalId()));
-          return ids;
-        });
-  }
-
-  private CompletableFuture<Answers<List<Writer>>> writers(
-      List<Node> brokers, List<KafkaPartition> taken) {
-    return Answers.of(
-        toBrokers,
-        brokers,
-        broker -> {
-          var request = new DescribeProducersRequest.Builder(new DescribeProducersRequestData());
-          taken.stream()
-              .filter(it -> it.leader() == broker.id())
-              .collect(groupingBy(KafkaPartition::topic, mapping(KafkaPartition::index, toList())))
-              .forEach((topic, indexes) -> request.addTopic(topic).setPartitionIndexes(indexes));
-          return request;
-        },
-        response -> {
-          var writers = new ArrayList<Writer>();
-          for (var topic : ((DescribeProducersResponseData) response.data()).topics()) {
-            for (var partition : topic.partitions()) {
-              Errors.forCode(partition.errorCode()).maybeThrow();
-              partition
-                  .activeProducers()
-                  .forEach(
-                      it ->
-                          writers.add(
-                              new Writer(
-                                  topic.name(), new KafkaWriter(it), it.coordinatorEpoch() >= 0)));
-            }
-          }
-          return writers;
-        });
-  }
-
   private static List<KafkaPartition> offsetsPartitions(KafkaView view) {
     return Stream.ofNullable(view.image().topics().getTopic(GROUP_METADATA_TOPIC_NAME))
         .flatMap(topic -> view.partitions(topic).stream())
         .toList();
   }
 
-  private static Check formats(OldFormats.Found found) {
+  static Check formats(OldFormats.Found found) {
     if (found.old().isEmpty() && found.unread() > 0) {
       return new Check(
           "formats",
@@ -466,12 +319,12 @@ public final class KafkaSurvey implements AutoCloseable {
                     .formatted(it.groupId(), it.groupType()));
   }
 
-  private static Check ofGroups(
-      Answers<List<ListedGroup>> groups, CommitSizes sizes, int partitions) {
+  static Check ofGroups(
+      Answers<List<ListedGroup>> groups, CommitSizes sizes, Stream<String> oversized) {
     Check found =
         check(
             "groups",
-            Stream.concat(unsupported(groups), oversized(sizes, partitions)),
+            Stream.concat(unsupported(groups), oversized),
             "Baton can take all of Kafka's groups");
     return found.result() == Result.OK && sizes.unmeasured() > 0
         ? new Check(
@@ -492,41 +345,5 @@ public final class KafkaSurvey implements AutoCloseable {
                         it.getKey(),
                         Sizes.text(it.getValue()),
                         Sizes.text(OffsetsLog.MAX_BYTES)));
-  }
-
-  private CompletableFuture<Answers<List<ListedGroup>>> groups(List<Node> brokers) {
-    return Answers.of(
-        toBrokers,
-        brokers,
-        _ -> new ListGroupsRequest.Builder(new ListGroupsRequestData()),
-        response -> {
-          var answer = (ListGroupsResponseData) response.data();
-          Errors.forCode(answer.errorCode()).maybeThrow();
-          return answer.groups();
-        });
-  }
-
-  private CompletableFuture<Answers<Map<TopicPartition, Long>>> sizes(List<Node> brokers) {
-    return Answers.of(
-        toBrokers,
-        brokers,
-        _ -> new DescribeLogDirsRequest.Builder(new DescribeLogDirsRequestData().setTopics(null)),
-        response -> {
-          var answer = (DescribeLogDirsResponseData) response.data();
-          Errors.forCode(answer.errorCode()).maybeThrow();
-          var sizes = new HashMap<TopicPartition, Long>();
-          answer.results().stream()
-              .flatMap(folder -> folder.topics().stream())
-              .forEach(
-                  topic ->
-                      topic
-                          .partitions()
-                          .forEach(
-                              it ->
-                                  sizes.put(
-                                      new TopicPartition(topic.name(), it.partitionIndex()),
-                                      it.partitionSize())));
-          return sizes;
-        });
   }
 }
