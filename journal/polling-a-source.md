@@ -17,6 +17,7 @@ So the code that compares Kafka with the catalog, objects to configs and holds u
 | A topic is gone only if every listed broker, asked by name, knows none or one with another id | A lost right to describe it deletes it |
 | Kafka's word deletes a topic only once every partition has logged `Discard`, which a cut one refuses | An operator who tidies up Kafka after the cut deletes the only copy. A deletion through Baton takes both |
 | Before Kafka 3.1, Metadata on the same connection confirms the id after each fetch that has records | A fetch by name appends a later topic's records to the copy |
+| Baton's port closes the connections of its own clients of Kafka | With Kafka's name pointed at Baton, a node cuts at the end of its own copy, and writes back to itself |
 | A topic takes for its own what it inherits from a broker's config that is not shown | It expires after Baton's seven days |
 | Topics without ids are refused | A later topic of the same name cannot be told apart. It takes an `inter.broker.protocol.version` below 2.8 |
 
@@ -40,6 +41,9 @@ The rivals were reasoned about, and not built.
 
 Each forwarded write waits for its partition's next fetch. So every broker has three connections for reading (`Reads`): for partitions that had a record in the last 3 s,
 for idle ones, and for history. A write moves its partition's waiting read to the first. Appends take any free one of eight.
+
+One broker of Kafka 4.4 with 3,006 partitions and 512 MB was adopted once, on four shared cores. The catalog took 21 s with the nodes' start, the copies 27 s, and the cuts 8 s at 500 a second.
+With no client, each node then used a tenth of a core, and the broker 0.4 with only its first compiler. Fetch sessions would lower that, and are not used.
 
 ## Wrong guesses
 

@@ -26,6 +26,7 @@ import org.apache.kafka.common.protocol.Errors;
  * once Baton has taken the topic's writes: see {@link FrontSteps}.
  */
 public record TopicDeletions(Broker broker, Adopter adopter, KafkaCluster kafka, Executor loop) {
+  private static final long PATIENCE_MS = 5_000;
   private static final Set<Errors> GONE =
       Set.of(Errors.NONE, Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.UNKNOWN_TOPIC_ID);
 
@@ -57,12 +58,28 @@ public record TopicDeletions(Broker broker, Adopter adopter, KafkaCluster kafka,
       if (topic != null
           && topic.getNumber() <= lastNumber
           && GONE.contains(Errors.forCode(result.errorCode()))) {
-        delete(topic, sender, gather.part((Reply reply) -> conclude(result, topic, reply)));
+        Consumer<Reply> part = gather.part((Reply reply) -> conclude(result, topic, reply));
+        awaitGone(
+            topic, broker.scheduler().nowMs() + PATIENCE_MS, () -> delete(topic, sender, part));
       }
     }
     var done = new CompletableFuture<ApiMessage>();
     gather.then(() -> done.complete(answer));
     return done;
+  }
+
+  /** A broker that has yet to hear of the deletion would bring the topic back, for a moment. */
+  private void awaitGone(Topic topic, long deadlineMs, Runnable then) {
+    if (kafka.view().hasDeleted(TopicIds.of(broker.catalog(), topic))
+        || broker.catalog().topic(topic.getNumber()) == null
+        || broker.scheduler().nowMs() >= deadlineMs) {
+      then.run();
+    } else {
+      var _ =
+          kafka
+              .freshButForConfigs()
+              .whenComplete((_, _) -> loop.execute(() -> awaitGone(topic, deadlineMs, then)));
+    }
   }
 
   /** The offset goes first, so that no earlier poll brings the topic back. */

@@ -1,5 +1,7 @@
 package dev.baton.adopt.link;
 
+import dev.baton.core.model.AdoptedProperties;
+import dev.baton.core.model.Adoptions;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -82,6 +84,9 @@ public final class KafkaLink implements AutoCloseable {
 
   public KafkaLink(String name, Map<String, Object> properties, int timeoutMs) {
     this.timeoutMs = timeoutMs;
+    boolean isAsClient =
+        properties.get(AdoptedProperties.AS) instanceof String way
+            && AdoptedProperties.isAsClient(Map.of(AdoptedProperties.AS, way));
     var context = new LogContext("[" + name + "] ");
     var channels =
         ClientUtils.createChannelBuilder(new AdminClientConfig(properties), Time.SYSTEM, context);
@@ -100,7 +105,7 @@ public final class KafkaLink implements AutoCloseable {
                 answers,
                 context),
             new ManualMetadataUpdater(),
-            "baton-" + name,
+            (isAsClient ? Adoptions.CLIENT_ID : "baton-") + name,
             MAX_IN_FLIGHT_TO_A_NODE,
             MIN_BACKOFF_MS,
             MAX_BACKOFF_MS,

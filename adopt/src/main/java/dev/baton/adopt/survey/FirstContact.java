@@ -79,7 +79,7 @@ public record FirstContact(
           .take(Polled.Copied.NOTHING, 0, true);
     } catch (CompletionException e) {
       throw new KafkaException(
-          "Kafka does not describe itself: %s; Baton needs Kafka 2.8 or later, and must reach its brokers at the addresses that they advertise"
+          "Kafka does not describe itself: %s; Baton needs Kafka 2.8 or later, and must reach its brokers at the addresses that they advertise, none of which may lead to Baton"
               .formatted(Answers.why(e)),
           e);
     }

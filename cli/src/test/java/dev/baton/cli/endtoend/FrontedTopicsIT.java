@@ -2,6 +2,8 @@ package dev.baton.cli.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,11 @@ class FrontedTopicsIT {
     fronted.createTopic("t", 1);
     fronted.adopt();
     try (Admin baton = Admin.create(fronted.client("shop", realm.bootstrap("new")))) {
+      Path misled =
+          Files.writeString(
+              kafka.dir().resolve("misled"),
+              "adopt.as=client\nbootstrap.servers=" + realm.bootstrap("new"));
+      assertThat(CheckKafkaIT.refusal(misled)).contains("lead to Baton");
       assertThat(configOf(baton, "t", "retention.ms")).isEqualTo("3600000000");
       for (Admin side : List.of(kafka.admin(), baton)) {
         side.createTopics(List.of(new NewTopic("u", 1, (short) 3))).all().get();

@@ -94,7 +94,10 @@ record FrontReview(List<Survey.Item> items) {
                             it.name(),
                             it.route().getUpstream().getFault(),
                             FreshCopies.remedy(it))),
-            first(it -> it.getDiverged() && !it.getWish().getReleased())
+            first(
+                    it ->
+                        it.getDiverged()
+                            && (!it.getWish().getReleased() || it.getLacksDirectWrites()))
                 .map(
                     it ->
                         new Problem(
@@ -146,7 +149,7 @@ record FrontReview(List<Survey.Item> items) {
 
   static String remedyForNoWayBack(Route route) {
     return route.getUpstream().getLacksDirectWrites()
-        ? "stop that producer, read its records from Kafka and write them to Baton, and then release with --accept health"
+        ? "stop that producer, read its records from Kafka and write them to Baton, and then release and retire with --accept health"
         : "Baton has every record, so finish the move to it; consumers on Kafka get no more of this partition";
   }
 

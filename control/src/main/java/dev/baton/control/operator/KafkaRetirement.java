@@ -69,7 +69,13 @@ record KafkaRetirement(Host host, CatalogCopy catalog, NodeAdopter adopter, List
           route -> !KafkaMove.isReleased(route),
           "still need Kafka",
           done,
-          () -> adopter.awaitSide(done, side -> record(side, done)));
+          () ->
+              unlessAny(
+                  route ->
+                      route.getUpstream().getLacksDirectWrites() && !accepted.contains(Risk.HEALTH),
+                  "lack records that were written on Kafka after their cut; save those, and add --accept health",
+                  refusal -> done.accept(Replies.refused(refusal.getReason())),
+                  () -> adopter.awaitSide(done, side -> record(side, done))));
     }
   }
 

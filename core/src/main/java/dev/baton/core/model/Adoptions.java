@@ -21,6 +21,9 @@ public final class Adoptions {
   /** Baton's own leader epochs lie so far above those that a retired Kafka goes on giving out. */
   public static final int EPOCH_LEAP = 1_000;
 
+  /** How the client ids begin under which Baton is a client of Kafka. */
+  public static final String CLIENT_ID = "baton-adopting-";
+
   /** The generation of a commit that was taken over from Kafka. */
   public static final int IMPORTED_GENERATION = Integer.MAX_VALUE;
 

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
@@ -110,6 +111,7 @@ public final class AdoptedApis {
   public void wrap(Map<ApiKeys, Api> apis) {
     if (isAsClient()) {
       RELAYED_AS_CLIENT.forEach(key -> apis.put(key, relayed(requireNonNull(apis.get(key)))));
+      apis.put(ApiKeys.API_VERSIONS, barringBaton(requireNonNull(apis.get(ApiKeys.API_VERSIONS))));
       apis.put(ApiKeys.METADATA, creatingOnKafka(requireNonNull(apis.get(ApiKeys.METADATA))));
       return;
     }
@@ -117,6 +119,23 @@ public final class AdoptedApis {
         .forEach(key -> apis.put(key, relayed(requireNonNull(apis.get(key)))));
     apis.put(ApiKeys.FETCH, withFollowers(requireNonNull(apis.get(ApiKeys.FETCH))));
     apis.put(ApiKeys.LIST_GROUPS, afterCuts(requireNonNull(apis.get(ApiKeys.LIST_GROUPS))));
+  }
+
+  /**
+   * An operator may point Kafka's name at Baton, which answers under the same cluster id. A node
+   * would then cut at the end of its own copy, and write its batches back to itself.
+   */
+  private Api barringBaton(Api own) {
+    return own.withHandler(
+        (exchange, request) ->
+            exchange.header().clientId().startsWith(Adoptions.CLIENT_ID)
+                ? () ->
+                    answer(
+                        exchange,
+                        CompletableFuture.failedFuture(
+                            new KafkaException(
+                                "it is a node of Baton that looks for Kafka; give the adoption's file addresses that lead there")))
+                : own.handler().prepare(exchange, request));
   }
 
   /** Kafka creates a missing topic if it would for its own clients. This one asks again. */

@@ -45,6 +45,6 @@ public final class ShownRacks {
   }
 
   private static boolean isSteadyFrom(int level, Catalog catalog) {
-    return catalog.featureLevel() >= level && !Adoptions.isUnderWay(catalog.adoptedKafka());
+    return catalog.featureLevel() >= level && !Adoptions.isJoined(catalog.adoptedKafka());
   }
 }

@@ -139,7 +139,7 @@ public final class MarkersApi {
   }
 
   private boolean isKafkaCoordinating() {
-    return Adoptions.isUnderWay(mirror.catalog().adoptedKafka());
+    return Adoptions.isJoined(mirror.catalog().adoptedKafka());
   }
 
   private boolean areImportedGroups(String topic, int index) {
