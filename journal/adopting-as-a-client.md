@@ -37,7 +37,7 @@ The copy's table of producers is thus exact, and judges all other batches as it 
 **3. Every batch that goes to Kafka has a producer id.** The leader merges the waiting batches that have none, and gives the result an id of its term and the next sequence. So it can send that again after Kafka's leader has died.
 When its own term ends, it passes that batch to the next leader, as any idempotent producer would, and only then answers. Later batches wait for that (`BatchLines`).
 
-**4. The fence precedes the cut.** A batch is **direct** if its producer id is not one that Baton gave out. The route says whether the copy has been **quiet**, with no direct batch for a while.
+**4. The fence precedes the cut.** A batch is **direct** unless the leader awaits it. In a term's first 25 s, one with a producer id from Baton counts as the last leader's. The route says whether the copy has been **quiet**, with no direct batch for a while.
 Once a whole topic is, the mover has others' rights to write it removed, and then wishes for the cut. `Adopt` needs that wish, a quiet copy and no open transaction.
 
 **5. Kafka is read until the release.** Any batch there that was not written back to that offset logs `Diverge`, which ends the way back. If it is direct, Baton lacks acknowledged records, and the route says so.
@@ -50,7 +50,7 @@ and Kafka itself refuses it anywhere else. Kafka takes any sequence from a new p
 3. After a refusal, B reads Kafka to its end and goes on from there.
 
 Kafka has then not seen the real producers' sequences go on. So after a return they are forwarded under ids that it does not know, with the number of returns in the high bits (`ForwardedIds`).
-A batch that reaches Kafka under an id from before the return was never acknowledged, and its retry may be stored. The copy leaves its offsets unused. Kafka has it twice, which the report shows.
+So Kafka stores a batch twice if a copy is delayed past a cut and a return. The copy knows it by its sequence, and leaves those offsets unused. The report shows the difference.
 
 **7. Only what was read from Kafka counts as written back.** That position is logged every 5 s. Retention, compaction and `DeleteRecords` stay behind it, and `Return` needs it at Baton's end.
 Retention gives way when a disk needs the room, and the way back is then lost.
@@ -68,7 +68,7 @@ The rivals were reasoned about, and not built.
 | Who judges sequences while fronted? | The copy's table, before Kafka | Kafka alone: see rule 2. It also knows only five batches, and a client can have five at each of Baton's nodes |
 | When is `Return` logged? | Once Kafka has all | Logging it first closes writes for as long as Kafka is down, with no way to give up |
 | How is writing back confirmed? | By reading Kafka | Trusting its answers saves that traffic, but a new leader must read anyway, and so must the search for direct writes |
-| How are direct batches told from forwarded ones? | By their producer ids | By the offsets in Kafka's answers, which a new leader does not have |
+| How are direct batches told from forwarded ones? | See rule 4 | By their producer ids alone, which misses a producer that turns to Kafka with no restart |
 
 ## What failed: one batch for each round trip
 
@@ -83,6 +83,8 @@ On Kafka 4.4 and four busy cores, a partition with 55 batches a second fell behi
 | Slow producers down to Kafka's pace | Many light producers cannot batch, and would wait over 3 s |
 | **Merge all, under one id** | Built. The check of Kafka's log no longer reads Baton's, as a sequence shows its batch's offset. The price is the new ids after a return |
 
+At first the copy dropped every batch under an id from before a return, as never acknowledged. But a producer can turn to Kafka with no restart, and be acknowledged there. Only repeats are dropped now.
+
 ## Tests
 
     scripts/simulate --kind adoption --seeds 1..1000
@@ -94,5 +96,6 @@ The patches `front-*` and `write-back-*` in `tools/sim/mutants` each leave a rul
 ## What is missing
 
 - While a partition is fronted, an idempotent producer gets one batch to Kafka for each round trip. All others together get 256 KiB for each round trip and commit.
+- Kafka does not know the producers of held batches. One that turns to Kafka with a retry in flight stores it twice, so applications must restart.
 - A forwarded batch that Kafka lets expire before it is imported is never acknowledged.
 - While fronted, a fetch from beyond Kafka's end waits, and is called out of range only after the cut.

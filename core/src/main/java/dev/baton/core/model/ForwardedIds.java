@@ -19,25 +19,24 @@ public record ForwardedIds(int returns) {
     return id + ((long) returns << ID_BITS);
   }
 
-  /** Whether Baton has sent the batch to Kafka. */
+  /** Whether the batch has an id that Baton has given it, or its producer. */
   public boolean isOwn(KafkaBatch batch) {
     return batch.hasProducerId()
         && Adoptions.isBatonsProducer(batch.getProducerId())
         && batch.getProducerId() >> ID_BITS <= returns;
   }
 
-  /**
-   * What the copy takes for a batch in Kafka's log. One that was sent before the last return has
-   * come late, and was never acknowledged. Its retry may be stored, so it only uses its offsets up.
-   */
+  /** The same, and no return has put that id out of use. */
+  public boolean isCurrent(KafkaBatch batch) {
+    return isOwn(batch) && batch.getProducerId() >> ID_BITS == returns;
+  }
+
+  /** The batch under its producer's own id. */
   public KafkaBatch inBaton(KafkaBatch batch) {
-    if (returns == 0 || !isOwn(batch)) {
+    long id = batch.getProducerId() % (1L << ID_BITS);
+    if (id == batch.getProducerId() || !isOwn(batch)) {
       return batch;
     }
-    if (batch.getProducerId() >> ID_BITS < returns) {
-      return batch.toBuilder().clearProducerId().clearPayload().clearChecksum().build();
-    }
-    long id = batch.getProducerId() - inKafka(0);
     KafkaBatch.Builder own = batch.toBuilder().setProducerId(id);
     if (!batch.getPayload().isEmpty()) {
       own.setPayload(

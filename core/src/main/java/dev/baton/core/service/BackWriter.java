@@ -51,11 +51,13 @@ final class BackWriter {
     cutOffset = partition.upstream().getAdoptedOffset();
   }
 
+  boolean isOfThisHold(KafkaBatch batch) {
+    return batch.hasProducerId() && batch.getProducerId() == writerId;
+  }
+
   /** Whether a leader has written this batch back, and Kafka has given it Baton's offsets. */
   boolean isInPlace(KafkaBatch batch) {
-    return batch.hasProducerId()
-        && batch.getProducerId() == writerId
-        && batch.getFirstSequence() == sequenceAt(batch.getBaseOffset());
+    return isOfThisHold(batch) && batch.getFirstSequence() == sequenceAt(batch.getBaseOffset());
   }
 
   void start() {

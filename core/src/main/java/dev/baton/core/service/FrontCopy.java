@@ -38,6 +38,7 @@ final class FrontCopy {
   private final OffsetWaits waits;
   private final LastingFailure failure;
   private final Forwarder forwarder;
+  private final long startedMs;
   private boolean stopped;
 
   /** Past the copy's end if all between has expired in Kafka. */
@@ -66,7 +67,8 @@ final class FrontCopy {
     failure = new LastingFailure(partition.scheduler());
     forwarder = new Forwarder(partition, data, waits);
     isNear = partition.upstream().getCaughtUp();
-    directAtMs = node.nowMs();
+    startedMs = node.nowMs();
+    directAtMs = startedMs;
   }
 
   /** A partition with nothing to copy needs no turn among those that have. */
@@ -191,14 +193,25 @@ final class FrontCopy {
         Import.newBuilder().setFromOffset(from).setLogStartOffset(logStart).setIsHistory(isHistory);
     long expiredMs = partition.scheduler().wallClockMs() - PRODUCER_EXPIRY_MS;
     ForwardedIds ids = partition.ids();
+    var repeats = new RepeatedBatches(partition.data());
+    // A producer can take its id from Baton to Kafka, but at first it looks like the last leader.
+    boolean inheritsBatches = node.nowMs() - startedMs < Forwarder.MAX_WAIT_MS;
     for (KafkaBatch theirs : got.batches()) {
       if (Adoptions.endOf(theirs) <= from) {
         continue;
       }
       KafkaBatch batch = ids.inBaton(theirs);
-      boolean isDirect = !ids.isOwn(theirs) && !forwarder.awaits(batch);
+      if (ids.returns() > 0 && ids.isOwn(theirs) && repeats.isRepeat(batch)) {
+        entry.addBatches(batch.toBuilder().clearProducerId().clearPayload().clearChecksum());
+        continue;
+      }
+      boolean isDirect = !(inheritsBatches && ids.isCurrent(theirs)) && !forwarder.awaits(batch);
       boolean isForgotten =
-          isDirect && isHistory && !batch.getTransactional() && batch.getMaxTimestamp() < expiredMs;
+          !ids.isOwn(theirs)
+              && isDirect
+              && isHistory
+              && !batch.getTransactional()
+              && batch.getMaxTimestamp() < expiredMs;
       entry.addBatches(isForgotten ? batch.toBuilder().clearProducerId().build() : batch);
       entry.setHasDirect(entry.getHasDirect() || isDirect);
     }

@@ -6,6 +6,7 @@ import dev.baton.core.api.SourceKafka.Failed;
 import dev.baton.core.api.SourceKafka.Truncated;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BatchHeaders;
+import dev.baton.core.model.ForwardedIds;
 import dev.baton.core.proto.FrontChange;
 import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.WrittenBack;
@@ -200,9 +201,15 @@ final class WriteBack {
         });
   }
 
-  /** A marker has no user's record. */
+  /** A marker has no user's record. A producer can take its id from Baton to Kafka. */
   private boolean isDirect(KafkaBatch batch) {
-    return !partition.ids().isOwn(batch) && !BatchHeaders.kindOf(batch.getPayload()).isMarker();
+    ForwardedIds ids = partition.ids();
+    boolean mayBeOwn =
+        writer.isOfThisHold(batch)
+            || ids.isCurrent(batch)
+            || (ids.isOwn(batch)
+                && new RepeatedBatches(partition.data()).isRepeat(ids.inBaton(batch)));
+    return !mayBeOwn && !BatchHeaders.kindOf(batch.getPayload()).isMarker();
   }
 
   private void review() {

@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A realm that adopts a model of Kafka as a client. See journal/adopting-as-a-client.md. */
 class FrontStoriesTest extends Stories {
@@ -336,6 +337,27 @@ class FrontStoriesTest extends Stories {
     stage.check();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProducerThatTakesItsIdFromBatonToKafkaIsCopiedAndIsDirect(boolean afterReturn) {
+    front(Map.of());
+    send(0);
+    if (afterReturn) {
+      cut();
+      giveBack();
+      log.setFenced(false);
+    }
+    scenario.runFor(35_000);
+    assertThat(upstream().getQuiet()).isTrue();
+
+    stage.writeDirectly(partition, batch(1).getPayload(), _ -> {});
+    scenario.runFor(200);
+
+    assertThat(upstream().getQuiet()).isFalse();
+    assertThat(send(1).getOffset()).isEqualTo(log.committed().get(4).offset());
+    stage.check();
+  }
+
   @Test
   void aCutWaitsForTheFence() {
     front(Map.of());
@@ -467,6 +489,28 @@ class FrontStoriesTest extends Stories {
         .filteredOn(it -> it.tag().equals(delayed.getFirst().tag()))
         .hasSize(2);
     assertThat(writer.offsets()).containsEntry(1, log.committed().getLast().offset());
+  }
+
+  @Test
+  void aLateCopyThatComesJustBeforeItsRetryAfterAReturnAppearsOnce() {
+    front(Map.of());
+    kafka.setTimeout(60_000);
+    delay(it -> it.origin() == Origin.FORWARDED);
+    Writer writer = stage.idempotentWriter(partition).through(leader());
+    writer.write();
+    scenario.runUntil("the batch is forwarded", () -> !delayed.isEmpty());
+    depose(Machine::kill);
+    cut();
+    giveBack();
+    writer.through(leader());
+    scenario.runUntil("its retry is forwarded", () -> delayed.size() == 2);
+
+    delayed.forEach(it -> it.deliver().run());
+    kafka.intercept(_ -> false);
+
+    stage.check();
+    assertThat(log.committed()).hasSize(5);
+    assertThat(writer.offsets()).containsEntry(0, log.committed().get(3).offset());
   }
 
   @Test

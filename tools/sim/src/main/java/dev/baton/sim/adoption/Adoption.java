@@ -114,6 +114,10 @@ public final class Adoption {
     var tag = new Tag(nextWriter(), 0, dice.between(1, 3));
     ByteString payload =
         dice.nextBoolean() ? tag.payload(-1, -1, -1) : tag.payload(tag.writer(), 0, 0);
+    writeDirectly(partition, payload, done);
+  }
+
+  public void writeDirectly(PartitionId partition, ByteString payload, Consumer<Appended> done) {
     kafka.call(
         answer -> kafka.log(partition).append(payload, KafkaLog.Origin.DIRECT, 0, answer),
         done,

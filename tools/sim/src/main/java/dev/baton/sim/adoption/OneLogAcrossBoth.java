@@ -93,7 +93,8 @@ final class OneLogAcrossBoth {
     require(
         !upstream.getDiverged() || !strays.isEmpty(),
         () -> "no write came after the cut, and yet: " + upstream.getFault());
-    require(!upstream.getLacksDirectWrites() || hasDirect, upstream::getFault);
+    boolean looksDirect = hasDirect || strays.stream().anyMatch(it -> it.isLateFor(upstream));
+    require(!upstream.getLacksDirectWrites() || looksDirect, upstream::getFault);
     if (hasDirect && !upstream.getLacksDirectWrites()) {
       return "a direct write after the cut has not been noticed";
     }
@@ -108,17 +109,24 @@ final class OneLogAcrossBoth {
         }
         offset += tag.count();
       }
-      // Only a batch that was forwarded before a return, and came after it, may be left out.
       boolean isLeftOut = !byOffset.containsKey(batch.offset()) && batch.offset() >= readFrom;
       if (!isLeftOut) {
         kafkaEnd = batch.end();
-      } else if (batch.offset() < sameTo && !batch.isLateFor(upstream)) {
+      } else if (batch.offset() < sameTo && !isSurplus(batch, upstream)) {
         return "Baton lacks %s of offset %d".formatted(batch.tag(), batch.offset());
       }
     }
     return upstream.getDiverged() || kafkaEnd == batonEnd
         ? null
         : "Baton ends at %d, and Kafka at %d".formatted(batonEnd, kafkaEnd);
+  }
+
+  /** After a return Kafka can have a forwarded batch twice, or one that was given up. */
+  private boolean isSurplus(KafkaLog.Stamped batch, Upstream upstream) {
+    return batch.isLateFor(upstream)
+        || (batch.origin() == KafkaLog.Origin.FORWARDED
+            && batch.returns() > 0
+            && offsets.containsKey(batch.tag()));
   }
 
   private void require(boolean holds, Supplier<String> detail) {
