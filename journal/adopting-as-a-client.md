@@ -85,6 +85,8 @@ On Kafka 4.4 and four busy cores, a partition with 55 batches a second fell behi
 
 At first the copy dropped every batch under an id from before a return, as never acknowledged. But a producer can turn to Kafka with no restart, and be acknowledged there. Only repeats are dropped now.
 
+A seed found a batch that Kafka had rejected stored after the cut, by another copy. Such a refusal is now logged, as Baton's own are.
+
 ## Tests
 
     scripts/simulate --kind adoption --seeds 1..1000

@@ -5,8 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -20,6 +29,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -64,6 +74,69 @@ class FrontedWritesIT {
       System.out.println(bench.awaitSuccess());
     }
     realm.assertUnharmed();
+  }
+
+  /** Each sends far more batches than Kafka answers one by one, so they must be merged. */
+  @Test
+  void producersWithoutIdempotenceKeepTheirOffsetsOnBothSides() throws Exception {
+    fronted.upWithoutLogins(2);
+    fronted.createTopic(LEDGER.topic(), 1);
+    fronted.adopt();
+    var acknowledged = new ConcurrentSkipListMap<Long, String>();
+    var isOver = new AtomicBoolean();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var writers = new ArrayList<Future<?>>();
+      try {
+        for (String codec : List.of("none", "lz4", "zstd")) {
+          writers.add(threads.submit(() -> writePlainly(codec, isOver, acknowledged)));
+        }
+        Program.await("writes are forwarded", () -> acknowledged.size() > 2_000);
+        fronted.cut();
+        int atCut = acknowledged.size();
+        Program.await("writes are held", () -> acknowledged.size() > atCut + 2_000);
+        both.move("back");
+      } finally {
+        isOver.set(true);
+      }
+      for (Future<?> writer : writers) {
+        writer.get();
+      }
+    }
+
+    assertThat(valuesAt(fronted.direct())).isEqualTo(List.copyOf(acknowledged.values()));
+    assertThat(valuesAt(fronted.baton())).isEqualTo(List.copyOf(acknowledged.values()));
+  }
+
+  private int writePlainly(String codec, AtomicBoolean isOver, Map<Long, String> acknowledged)
+      throws Exception {
+    Map<String, Object> config =
+        Map.of(
+            "bootstrap.servers",
+            fronted.baton(),
+            "enable.idempotence",
+            false,
+            "linger.ms",
+            0,
+            "max.in.flight.requests.per.connection",
+            100,
+            "compression.type",
+            codec);
+    var sent = new ArrayList<Future<RecordMetadata>>();
+    try (var producer =
+        new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      while (!isOver.get()) {
+        String value = codec + sent.size();
+        var record = new ProducerRecord<String, String>(LEDGER.topic(), value);
+        sent.add(producer.send(record, (stored, _) -> acknowledged.put(stored.offset(), value)));
+        Thread.sleep(4);
+      }
+    }
+    long last = -1;
+    for (Future<RecordMetadata> each : sent) {
+      assertThat(each.get().offset()).isGreaterThan(last);
+      last = each.get().offset();
+    }
+    return sent.size();
   }
 
   @Test

@@ -55,6 +55,7 @@ final class Forwarder {
   static final Reply MAY_BE_STORED =
       Replies.of(Status.OUTCOME_UNKNOWN, "Kafka may have stored the batch");
 
+  private static final Reply UNDECIDED = Replies.of(Status.NOT_YET, "the batch may yet be stored");
   private static final Reply GAP =
       Replies.of(Status.SEQUENCE_GAP, "the batch before this one has not been stored");
 
@@ -156,16 +157,26 @@ final class Forwarder {
     long id = request.getFindRetry().getProducerId();
     copy.awaitEnd(
         isLevel -> {
-          if (!isLevel || stopped || lines.containsKey(id) || !refusing.add(id)) {
-            done.accept(Replies.of(Status.NOT_YET, "the batch may yet be stored"));
+          if (isLevel && !lines.containsKey(id)) {
+            refuse(request, done);
           } else {
-            data.handle(
-                request,
-                reply -> {
-                  refusing.remove(id);
-                  done.accept(reply);
-                });
+            done.accept(UNDECIDED);
           }
+        });
+  }
+
+  /** The refusal is logged, so that it bars the batch's other copies, after a cut too. */
+  private void refuse(Request findRetry, Consumer<Reply> done) {
+    long id = findRetry.getFindRetry().getProducerId();
+    if (stopped || !refusing.add(id)) {
+      done.accept(UNDECIDED);
+      return;
+    }
+    data.handle(
+        findRetry,
+        reply -> {
+          refusing.remove(id);
+          done.accept(reply);
         });
   }
 
@@ -302,9 +313,14 @@ final class Forwarder {
     }
     List<Pending> failed = List.copyOf(line.subList(index, line.size()));
     remove(id, failed);
-    Reply stored = partition.data().acknowledgeRetry(pending.batch);
-    Reply.Builder refusal = Replies.refused("Kafka refused it: " + rejected.reason()).toBuilder();
-    answer(pending, stored != null ? stored : refusal.setTooLarge(rejected.isTooLarge()).build());
+    Reply.Builder why = Reply.newBuilder().setReason("Kafka refused it: " + rejected.reason());
+    Reply cause = why.setTooLarge(rejected.isTooLarge()).build();
+    refuse(
+        Request.newBuilder().setFindRetry(Requests.headerOf(pending.batch)).build(),
+        it ->
+            answer(
+                pending,
+                it.getStatus() == Status.REFUSED ? it.toBuilder().mergeFrom(cause).build() : it));
     failed.stream().skip(1).forEach(it -> answer(it, GAP));
   }
 

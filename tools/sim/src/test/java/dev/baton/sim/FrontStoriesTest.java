@@ -301,6 +301,16 @@ class FrontStoriesTest extends Stories {
   }
 
   @Test
+  void aBatchThatKafkaHasRejectedIsNotStoredByALateCopyAfterTheCut() {
+    front(Map.of());
+    log.reject(_ -> true);
+    assertThat(send(0).getTooLarge()).isTrue();
+    cut();
+
+    assertThat(send(0).getStatus()).isEqualTo(Status.NOT_YET);
+  }
+
+  @Test
   void aCutThatCannotEndGivesUpAndWritesGoOn() {
     front(Map.of());
     Writer stuck = stage.idempotentWriter(partition);

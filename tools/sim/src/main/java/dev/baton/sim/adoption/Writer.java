@@ -48,6 +48,9 @@ public final class Writer {
     int epoch;
     boolean isInFlight;
 
+    /** As a port would note it: the writer has heard of the refusal in this entry, and goes on. */
+    long sentAfterIndex;
+
     Sent(Tag tag, long sinceMs) {
       this.tag = tag;
       this.sinceMs = sinceMs;
@@ -219,6 +222,7 @@ public final class Writer {
           .setProducerId(producerId)
           .setProducerEpoch(batch.epoch)
           .setFirstSequence(batch.sequence)
+          .setSentAfterIndex(batch.sentAfterIndex)
           .setFingerprint(batch.tag.fingerprint());
     }
     int sentInEpoch = batch.epoch;
@@ -237,8 +241,8 @@ public final class Writer {
   private void judge(Tag tag, Reply reply) {
     if (Replies.isOk(reply)) {
       checks.acknowledged(tag, reply.getOffset());
-    } else if (reply.getStatus() == Status.REFUSED
-        || (!isIdempotent() && Replies.hadNoEffect(reply))) {
+    } else if (!isIdempotent()
+        && (reply.getStatus() == Status.REFUSED || Replies.hadNoEffect(reply))) {
       checks.refused(tag);
     }
   }
@@ -258,8 +262,10 @@ public final class Writer {
       unanswered.remove(batch);
       sendSome();
     } else if (status == Status.REFUSED) {
+      checks.refused(batch.tag);
       startEpochAfter(batch);
     } else {
+      batch.sentAfterIndex = answer.map(Reply::getRefusedAtIndex).orElse(0L);
       connection = dice.chance(0.3) ? null : connection;
       timeline.afterMs(RETRY_MS, () -> retry(batch, batch.epoch));
     }
