@@ -18,6 +18,8 @@ A 1,024th, and not a hundredth, lets three replicas and a move fit in 18 GB. Eac
 **What held.** Heaps stayed under 190 MB. A checkpoint is 10 to 15 MB, so it costs a tenth of the journal's 128 MiB, twice. `rationed-copy` does not have that cost: 8 MB/s at the peak, or about 50 minutes.
 Keeping closed chunks' lists out of checkpoints would remove it, and was not built.
 
+A node remembers the chunks that it has checked until its next handoff, expired ones too. That is about 25 MB.
+
 **Not traced.** Turns of 0.9 to 2.0 s came while the topic was created and filled, and in repairs, with six nodes on four cores that also ran simulations. Nodes found each other short of CPU then.
 
 ## The rate
@@ -29,9 +31,13 @@ The disk was used to 85%, which is where a node calls its disk short (`OwnQueues
 | 85% of the time | 1.2 s | Too few to fail the check |
 | 90% | 1.5 s | 4, which fails it |
 
-90% would give about 7.4 hours, by calculation. It was not kept, as live writes come first.
+90% would give about 7.4 hours in place of 8.4, by calculation. It was not kept, as live writes come first.
 
-**Live p99** is 1.25 times the control's where each node has its own disk. Where six nodes copy at 290 MB/s each on the one disk that holds their journals, it is three to four times.
+With reads in the ration too, the disk did 27 MB/s beyond its writes, and merges wrote 25. So nearly all reads seem to be the merges', and history's come from the cache, though the job does not count reads by kind.
+What is left between 10.2 hours and 8 is then the cost of live records: a merge reads and writes each once more. Merging less during a move would need the heap for its runs, and was not tried.
+At an eighth of the rates the result is worse. Steps of a megabyte and limits in milliseconds do not scale, and the cores were short.
+
+**Live p99** is 0.7 to 1.7 times the control's where each node has its own disk. Where six nodes copy at 290 MB/s each on the one disk that holds their journals, it is three to four times.
 The pacer lets syncs be 25 ms late for 60% of the time, which keeps waits under a second but not p99 within twice a control of 44 ms. That cause is from the contrast and the code: the syncs were not timed.
 
 ## A core's rate
