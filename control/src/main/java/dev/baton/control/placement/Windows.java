@@ -58,8 +58,12 @@ final class Windows {
 
   private static final int COPIED_AT_ONCE = 16;
 
-  /** One read copies such a history, so its handoff takes longer than its copy. */
+  /**
+   * One read copies such a history, and its release waits far longer for the store's next flush.
+   */
   private static final long SMALL_BYTES = 1 << 20;
+
+  private static final int SMALL_AT_ONCE = 1_024;
 
   /** A move may have more: this many, or this part of the partitions that a target is to lead. */
   private static final int HALF_MOVED = 32;
@@ -282,7 +286,7 @@ final class Windows {
           case COPYING ->
               proposal.priority() == Priority.MOVE
                   ? halfMoved(proposal, window.node())
-                  : proposal.bytes() < SMALL_BYTES ? ALL_AT_ONCE : COPIED_AT_ONCE;
+                  : proposal.bytes() < SMALL_BYTES ? SMALL_AT_ONCE : COPIED_AT_ONCE;
           case LEADING, ROOM -> throw new IllegalArgumentException(window + " counts no flights");
         };
     return host.scheduler().scale().ofPartitions(size);
