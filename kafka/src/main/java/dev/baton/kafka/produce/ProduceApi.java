@@ -24,7 +24,6 @@ import dev.baton.kafka.transaction.Enrolments;
 import dev.baton.kafka.transaction.TransactionGate;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
-import dev.baton.kafka.wire.RefusedBatches;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
@@ -48,6 +47,7 @@ public final class ProduceApi {
   private final StoredAppendTimes appendTimes;
   private final Enrolments enrolments;
   private final RequestCheck check;
+  private final WriteOutcomes outcomes;
 
   public ProduceApi(
       Mirror mirror,
@@ -58,6 +58,7 @@ public final class ProduceApi {
       Enrolments enrolments) {
     this.enrolments = enrolments;
     this.check = new RequestCheck(mirror, this::isToBeRecompressed);
+    this.outcomes = new WriteOutcomes(mirror, redirects, refresh);
     this.refresh = refresh;
     this.mirror = mirror;
     this.metadataCache = metadataCache;
@@ -78,24 +79,6 @@ public final class ProduceApi {
   private boolean isToBeRecompressed(PartitionWrite write) {
     Topic topic = metadataCache.topic(write.topicName, write.topicId);
     return topic != null && topicRules.of(topic).recompresses(write);
-  }
-
-  /** Only facts get a code that makes a client give up, or change its epoch. */
-  private static Errors errorOf(Status status) {
-    return switch (status) {
-      case OUT_OF_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
-      case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
-      case PRODUCER_FORGOTTEN -> Errors.UNKNOWN_PRODUCER_ID;
-      case MAY_BE_STORED -> Errors.UNKNOWN_SERVER_ERROR;
-      case SEQUENCE_TAKEN -> Errors.DUPLICATE_SEQUENCE_NUMBER;
-      case REFUSED -> Errors.INVALID_RECORD;
-      case OUTCOME_UNKNOWN -> Errors.REQUEST_TIMED_OUT;
-      case TOO_FEW_COPIES -> Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
-      case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
-      case OVERLOADED, AWAITS_MARKER -> Errors.NOT_ENOUGH_REPLICAS;
-      case NOT_IN_TRANSACTION -> Errors.INVALID_TXN_STATE;
-      default -> Errors.NOT_LEADER_OR_FOLLOWER;
-    };
   }
 
   private static boolean opensTransaction(Records batch) {
@@ -345,7 +328,7 @@ public final class ProduceApi {
                   partition,
                   verdict,
                   reply -> {
-                    noteIfBarred(write, partition, reply);
+                    WriteOutcomes.noteIfBarred(exchange, write, partition, reply);
                     if (reply.getStatus() == Status.REFUSED) {
                       write.fail(error, cause);
                       partDone();
@@ -356,13 +339,6 @@ public final class ProduceApi {
                       answer(write, partition, OldRetries.ofUnread(reply, once));
                     }
                   }));
-    }
-
-    private void noteIfBarred(PartitionWrite write, PartitionId partition, Reply reply) {
-      if (reply.getRefusedAtIndex() > 0) {
-        RefusedBatches refused = exchange.client().refusedBatches();
-        refused.onBarred(partition, write.records(), reply.getRefusedAtIndex());
-      }
     }
 
     /** Lets a batch past the bar of its own refusal, if its producer has heard of that. */
@@ -496,7 +472,7 @@ public final class ProduceApi {
         return false;
       }
       write.fail(Errors.NOT_LEADER_OR_FOLLOWER, null);
-      hint(write, partition, redirect);
+      outcomes.hint(exchange, write, partition, redirect);
       return true;
     }
 
@@ -583,58 +559,11 @@ public final class ProduceApi {
     }
 
     private void settle(PartitionWrite write, PartitionId partition, Reply reply) {
-      noteIfBarred(write, partition, reply);
-      RefusedBatches refused = exchange.client().refusedBatches();
-      if (Replies.isOk(reply)) {
-        refused.onStored(partition, write.records());
-        boolean hasOffset =
-            reply.getOffset() >= 0 && ScheduleSplitter.mayStayWhole(write.records());
-        write.baseOffset = hasOffset ? reply.getOffset() : noOffset(write.records());
-        write.logStartOffset = reply.getStartOffset();
-        if (hasOffset
-            && (write.records().hasSentTimestamp()
-                || reply.getOffset() < reply.getAppendTimesTo())) {
-          tellAppendTime(write, partition, reply);
-        }
-      } else if (reply.getStatus() == Status.SEQUENCE_TAKEN) {
-        refused.onStored(partition, write.records());
-        write.baseOffset = noOffset(write.records());
-        write.fail(errorOf(reply.getStatus()), reply.getReason());
-      } else if (reply.getStatus() == Status.OUT_OF_SEQUENCE
-          && gaps().failsTransaction(write.records())) {
-        // At Kafka's code for this, librdkafka queues the batch again, or ends its producer.
-        write.fail(Errors.UNKNOWN_PRODUCER_ID, reply.getReason());
-      } else if (reply.getTooLarge()) {
-        if (!gaps().leavesGaps(write.records())) {
-          refused.onRefused(partition, write.records());
-        }
-        write.fail(Errors.MESSAGE_TOO_LARGE, reply.getReason());
-      } else {
-        refused.onRefused(partition, write.records());
-        if (reply.getStatus() == Status.SEQUENCE_GAP) {
-          refresh.sawGap(exchange.client(), partition);
-        }
-        Errors error = errorFor(write.records(), reply);
-        write.fail(error, reply.getReason().isEmpty() ? null : reply.getReason());
-        Redirect redirect = redirects.of(exchange.client(), mirror.route(partition));
-        if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null) {
-          hint(write, partition, redirect);
-        } else if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
-          write.redirect = redirects.forRetry(exchange.client(), mirror.route(partition), reply);
-        } else if (error == Errors.UNKNOWN_PRODUCER_ID) {
-          // Java takes -1 to mean "try again", and would never start a new epoch.
-          write.logStartOffset = 0;
-        }
+      if (outcomes.settle(exchange, write, partition, reply)
+          && (write.records().hasSentTimestamp() || reply.getOffset() < reply.getAppendTimesTo())) {
+        tellAppendTime(write, partition, reply);
       }
       partDone();
-    }
-
-    private Errors errorFor(Records batch, Reply reply) {
-      if (reply.getStatus() == Status.STALE_PRODUCER_EPOCH && gaps().renumbersInFlight(batch)) {
-        // Only this copy is stale: its producer has the batch under new numbers, and must send it.
-        return Errors.NOT_LEADER_OR_FOLLOWER;
-      }
-      return errorOf(reply.getStatus());
     }
 
     /** A retry gets the time of its first copy, which only the log has. */
@@ -651,19 +580,6 @@ public final class ProduceApi {
             write.logAppendTimeMs = timeMs;
             partDone();
           });
-    }
-
-    /**
-     * Most libraries add each record's place in its batch to the base offset, even to -1, and would
-     * report other records' offsets. They get a base that keeps every sum negative.
-     */
-    private long noOffset(Records batch) {
-      return exchange.client().profile().has(Trait.KEEPS_NO_OFFSET) ? -1 : -batch.getCount();
-    }
-
-    private void hint(PartitionWrite write, PartitionId partition, Redirect redirect) {
-      redirects.sent(exchange.client(), mirror.route(partition), redirect);
-      write.redirect = redirects.forProducer(partition, exchange.client(), redirect);
     }
 
     private void partDone() {
