@@ -65,7 +65,7 @@ It must be no worse than 89 to 118 ms. Servers had 20 cores, the load 12, and th
 
 ## The highest rate
 
-300,000 one-record requests a second are required at a p99 of 100 ms. **No run kept that at 200,000, nor did 0.8.0**, which had 59 ms on another day's machine. Why was not found.
+300,000 one-record requests a second are required at a p99 of 100 ms. **No run kept that at 200,000, nor did 0.8.0**, which had 59 ms on another day's machine. [Later runs](room-on-the-protocol-loop.md#what-bounds-three-nodes) found the bound.
 This is `IN_MEMORY=yes HEAP=4g SERVER_CORES=0-17 CLIENT_CORES=18-31 SECONDS_TIMED=10 scripts/measure rate --warm-up 20s`.
 
 | Commit | Messages a second | Acknowledgement p50, p99, ms | Servers' cores | Cores stolen |
