@@ -7,7 +7,7 @@
 
 Alternating runs drift by more than any of these changes gains. So a throwaway harness ran whole nodes in one JVM, with real sockets and their data in memory, and gave them one-record batches through a `Mirror`.
 Two such JVMs took turns of a second on the same four cores of a busy Intel virtual machine, and each counted its protocol loops' CPU time. Unless a row says otherwise, there were three nodes,
-1,200 partitions, 36,000 or 45,000 messages a second, and the launcher's flags for under six cores. Figures are µs for a message, over all loops. **Differences under 5% are noise.**
+1,200 partitions, 36,000 or 45,000 messages a second, and the launcher's flags for under six cores. Figures are µs for a message, over all loops. **Differences under 8% may be noise**, as the JVM that went first was up to that much cheaper. The changed one went second, but in the first of the reader's runs.
 
 ## The profile is flat
 
@@ -19,9 +19,9 @@ And of 641 samples in Java, 8% were summaries for metrics, 5% feeds that wait fo
 
 | Change | Before | After | Kept |
 |---|--:|--:|---|
-| Entries' usual fields are read in their order, with no switch | READER_BEFORE | READER_AFTER | READER_KEPT |
-| With that, a number is written in one store, a leader's small entries lie in `EntryChunks`, and an outcome does not touch its batch | 34.2 | 32.0 | Yes. In the profile, encoding an entry fell from 3.7% to 1.2 |
-| A follower folds every 400 ms, and not every 125 | 31.5 | 32.5 | No. The state is warmer, and the entries are colder |
+| Entries' usual fields are read in their order, with no switch | 33.5, 29.0 | 30.7, 31.3 | No. The order of the JVMs decided both runs. It is in ecea7301 |
+| With that reader, a number is written in one store, a leader's small entries lie in `EntryChunks`, and an outcome does not touch its batch | 34.2 | 32.0 | Yes. In the profile, encoding an entry fell from 3.7% to 1.2 |
+| A follower folds every 400 ms, and not every 125 | 31.5 | 32.5 | No, as no gain showed |
 | A feed without credit reads no entry and no `Leg`; `RealmClock` boxes and sorts nothing; a summary stays fresh four times as long | | | Yes. **Not timed**: the harness seldom does these, so they are sized only by the real profile |
 | **Peers' sockets on a thread of their own** (`Inbox`) | 32.9, 36.3 | 31.2, 34.8 | As `peer.threads=1`. The process took 10 and 13% more CPU |
 | The same with 12 nodes, at 12,000 a second | 109.5 | 77.0 | The process took 5% more |
@@ -67,4 +67,4 @@ SHARE
 | No heartbeat within half a beat of another envelope | About 7% of a real node's envelopes, by arithmetic, for 60 ms less patience with a pause |
 | Fewer fetches, less garbage, cheaper wide commits | Nothing was changed. A client loop is half in the kernel, at one read and one send for a request |
 
-**Wrong guesses.** That shallow inlining was what the flags cost. And that a follower's fold would get cheaper with more entries in it.
+**Wrong guesses.** That shallow inlining was what the flags cost. And that mispredicted switches were what parsing costs.

@@ -86,28 +86,21 @@ public final class AckMessage extends ReplicaMessage {
 
   void read(ProtoReader in) {
     clear();
-    while (in.hasNext()) {
-      int from = in.position();
-      term = in.takeNumber(Ack.TERM_FIELD_NUMBER, term);
-      round = in.takeNumber(Ack.ROUND_FIELD_NUMBER, round);
-      index = in.takeNumber(Ack.INDEX_FIELD_NUMBER, index);
-      if (in.position() == from && in.next()) {
-        readRareField(in);
+    while (in.next()) {
+      switch (in.field()) {
+        case Ack.TERM_FIELD_NUMBER -> term = in.number();
+        case Ack.ROUND_FIELD_NUMBER -> round = in.number();
+        case Ack.INDEX_FIELD_NUMBER -> index = in.number();
+        case Ack.REFUSED_FIELD_NUMBER -> refused = in.flag();
+        case Ack.WANTS_SNAPSHOT_FIELD_NUMBER -> wantsSnapshot = in.number();
+        case Ack.RELAYED_FIELD_NUMBER -> {
+          relayed = new ArrayList<>(relayed);
+          relayed.add(in.message(Ack.Relayed.parser()));
+        }
+        case Ack.UNREACHED_FIELD_NUMBER -> unreached = in.appendTo(unreached);
+        case Ack.DAMAGED_INDEX_FIELD_NUMBER -> damagedIndex = in.number();
+        default -> {}
       }
-    }
-  }
-
-  private void readRareField(ProtoReader in) {
-    switch (in.field()) {
-      case Ack.REFUSED_FIELD_NUMBER -> refused = in.flag();
-      case Ack.WANTS_SNAPSHOT_FIELD_NUMBER -> wantsSnapshot = in.number();
-      case Ack.RELAYED_FIELD_NUMBER -> {
-        relayed = new ArrayList<>(relayed);
-        relayed.add(in.message(Ack.Relayed.parser()));
-      }
-      case Ack.UNREACHED_FIELD_NUMBER -> unreached = in.appendTo(unreached);
-      case Ack.DAMAGED_INDEX_FIELD_NUMBER -> damagedIndex = in.number();
-      default -> {}
     }
   }
 }

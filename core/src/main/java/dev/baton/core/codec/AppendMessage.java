@@ -87,31 +87,23 @@ public final class AppendMessage extends ReplicaMessage {
 
   void read(ProtoReader in) {
     clear();
-    while (in.hasNext()) {
-      int from = in.position();
-      term = in.takeNumber(Append.TERM_FIELD_NUMBER, term);
-      previousIndex = in.takeNumber(Append.PREVIOUS_INDEX_FIELD_NUMBER, previousIndex);
-      previousLeg = in.takeNumber(Append.PREVIOUS_LEG_FIELD_NUMBER, previousLeg);
-      previousTerm = in.takeNumber(Append.PREVIOUS_TERM_FIELD_NUMBER, previousTerm);
-      while (in.takeBytes(Append.ENTRIES_FIELD_NUMBER)) {
-        entries.add(nextView().wrap(in.array(), in.offset(), in.length()));
+    while (in.next()) {
+      switch (in.field()) {
+        case Append.TERM_FIELD_NUMBER -> term = in.number();
+        case Append.PREVIOUS_INDEX_FIELD_NUMBER -> previousIndex = in.number();
+        case Append.PREVIOUS_LEG_FIELD_NUMBER -> previousLeg = in.number();
+        case Append.PREVIOUS_TERM_FIELD_NUMBER -> previousTerm = in.number();
+        case Append.ENTRIES_FIELD_NUMBER ->
+            entries.add(nextView().wrap(in.array(), in.offset(), in.length()));
+        case Append.COMMIT_INDEX_FIELD_NUMBER -> commitIndex = in.number();
+        case Append.SNAPSHOT_FIELD_NUMBER -> snapshot = in.message(Snapshot.parser());
+        case Append.ROUND_FIELD_NUMBER -> round = in.number();
+        case Append.SETTLED_INDEX_FIELD_NUMBER -> settledIndex = in.number();
+        case Append.RELAY_TO_FIELD_NUMBER -> relayTo = in.appendTo(relayTo);
+        case Append.HISTORY_WHOLE_FIELD_NUMBER -> historyWhole = in.flag();
+        case Append.QUIET_FIELD_NUMBER -> quiet = in.flag();
+        default -> {}
       }
-      commitIndex = in.takeNumber(Append.COMMIT_INDEX_FIELD_NUMBER, commitIndex);
-      round = in.takeNumber(Append.ROUND_FIELD_NUMBER, round);
-      settledIndex = in.takeNumber(Append.SETTLED_INDEX_FIELD_NUMBER, settledIndex);
-      historyWhole = in.takeFlag(Append.HISTORY_WHOLE_FIELD_NUMBER, historyWhole);
-      if (in.position() == from && in.next()) {
-        readRareField(in);
-      }
-    }
-  }
-
-  private void readRareField(ProtoReader in) {
-    switch (in.field()) {
-      case Append.SNAPSHOT_FIELD_NUMBER -> snapshot = in.message(Snapshot.parser());
-      case Append.RELAY_TO_FIELD_NUMBER -> relayTo = in.appendTo(relayTo);
-      case Append.QUIET_FIELD_NUMBER -> quiet = in.flag();
-      default -> {}
     }
   }
 

@@ -49,9 +49,7 @@ public final class EncodedEntry {
   }
 
   public Entry.BodyCase body() {
-    return body == Entry.RECORDS_FIELD_NUMBER
-        ? Entry.BodyCase.RECORDS
-        : requireNonNull(Entry.BodyCase.forNumber(body));
+    return requireNonNull(Entry.BodyCase.forNumber(body));
   }
 
   public int size() {
@@ -99,16 +97,19 @@ public final class EncodedEntry {
 
   EncodedEntry wrap(byte[] source, int sourceOffset, int sourceLength) {
     pointAt(source, sourceOffset, sourceLength);
-    for (ProtoReader in = records.in.open(source, offset, length); in.hasNext(); ) {
-      int from = in.position();
-      leg = in.takeNumber(Entry.LEG_FIELD_NUMBER, leg);
-      term = in.takeNumber(Entry.TERM_FIELD_NUMBER, term);
-      featureLevel = in.takeInt(Entry.FEATURE_LEVEL_FIELD_NUMBER, featureLevel);
-      if (in.takeBytes(Entry.RECORDS_FIELD_NUMBER)
-          || (in.position() == from && in.next() && Entry.BodyCase.forNumber(in.field()) != null)) {
-        body = in.field();
-        bodyOffset = in.offset();
-        bodyLength = in.length();
+    for (ProtoReader in = records.in.open(source, offset, length); in.next(); ) {
+      switch (in.field()) {
+        case Entry.LEG_FIELD_NUMBER -> leg = in.number();
+        case Entry.TERM_FIELD_NUMBER -> term = in.number();
+        case Entry.FEATURE_LEVEL_FIELD_NUMBER -> featureLevel = (int) in.number();
+        default -> {
+          if (in.field() == Entry.RECORDS_FIELD_NUMBER
+              || Entry.BodyCase.forNumber(in.field()) != null) {
+            body = in.field();
+            bodyOffset = in.offset();
+            bodyLength = in.length();
+          }
+        }
       }
     }
     return this;

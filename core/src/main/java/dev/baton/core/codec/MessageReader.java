@@ -89,18 +89,19 @@ public final class MessageReader {
     long partition = 0;
     long leg = 0;
     ReplicaMessage message = null;
-    for (fields.open(bytes, offset, length); fields.hasNext(); ) {
-      int from = fields.position();
-      partition = fields.takeNumber(PeerMessage.PARTITION_FIELD_NUMBER, partition);
-      leg = fields.takeNumber(PeerMessage.LEG_FIELD_NUMBER, leg);
-      if (fields.takeBytes(PeerMessage.APPEND_FIELD_NUMBER)) {
-        append.read(body.open(fields));
-        message = append;
-      } else if (fields.takeBytes(PeerMessage.ACK_FIELD_NUMBER)) {
-        ack.read(body.open(fields));
-        message = ack;
-      } else if (fields.position() == from) {
-        fields.next();
+    for (fields.open(bytes, offset, length); fields.next(); ) {
+      switch (fields.field()) {
+        case PeerMessage.PARTITION_FIELD_NUMBER -> partition = fields.number();
+        case PeerMessage.LEG_FIELD_NUMBER -> leg = fields.number();
+        case PeerMessage.APPEND_FIELD_NUMBER -> {
+          append.read(body.open(fields));
+          message = append;
+        }
+        case PeerMessage.ACK_FIELD_NUMBER -> {
+          ack.read(body.open(fields));
+          message = ack;
+        }
+        default -> {}
       }
     }
     decoded = message;
@@ -133,8 +134,12 @@ public final class MessageReader {
 
   private void lookAhead() {
     int count = 0;
-    while (count < coming.length && ahead.takeBytes(Envelope.MESSAGES_FIELD_NUMBER)) {
-      coming[count++] = fields.open(ahead).takeNumber(PeerMessage.PARTITION_FIELD_NUMBER, 0);
+    while (count < coming.length && ahead.next()) {
+      if (ahead.field() == Envelope.MESSAGES_FIELD_NUMBER
+          && fields.open(ahead).next()
+          && fields.field() == PeerMessage.PARTITION_FIELD_NUMBER) {
+        coming[count++] = fields.number();
+      }
     }
     receiver.prefetch(coming, count);
   }

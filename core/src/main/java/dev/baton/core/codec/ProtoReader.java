@@ -17,18 +17,11 @@ import java.util.List;
  * Steps through the fields of one encoded message. Unlike {@code CodedInputStream}, it can be
  * pointed at another, and says where a field's bytes lie. Bytes that are no message raise {@link
  * IllegalArgumentException}.
- *
- * <p>The {@code take} methods move on only if the next field is the one that they name, whose
- * number must be under 32. A reader that calls them in the order in which fields are written has no
- * switch to mispredict. It goes round again for any other order, and uses {@link #next} once none
- * matches.
  */
 final class ProtoReader {
   private static final byte[] NOTHING = {};
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long CONTINUATION_BITS = 0x8080808080808080L;
 
   private byte[] bytes = NOTHING;
@@ -63,6 +56,9 @@ final class ProtoReader {
     if (position == limit) {
       return false;
     }
+    if (position <= bytes.length - 1 - Long.BYTES && nextIfShort()) {
+      return true;
+    }
     tag = (int) varint();
     switch (tag & 7) {
       case WIRETYPE_VARINT -> value = varint();
@@ -74,41 +70,6 @@ final class ProtoReader {
       case WIRETYPE_FIXED64 -> value = fixed(Long.BYTES);
       default -> throw malformed();
     }
-    return true;
-  }
-
-  boolean hasNext() {
-    return position < limit;
-  }
-
-  long takeNumber(int field, long otherwise) {
-    return takeTag(field << 3 | WIRETYPE_VARINT) ? varint() : otherwise;
-  }
-
-  int takeInt(int field, int otherwise) {
-    return (int) takeNumber(field, otherwise);
-  }
-
-  boolean takeFlag(int field, boolean otherwise) {
-    return takeNumber(field, otherwise ? 1 : 0) != 0;
-  }
-
-  int takeFixed(int field, int otherwise) {
-    if (!takeTag(field << 3 | WIRETYPE_FIXED32)) {
-      return otherwise;
-    }
-    advance(Integer.BYTES);
-    return (int) INTS.get(bytes, position - Integer.BYTES);
-  }
-
-  /** On true, the bytes or the message are the present field. */
-  boolean takeBytes(int field) {
-    if (!takeTag(field << 3 | WIRETYPE_LENGTH_DELIMITED)) {
-      return false;
-    }
-    tag = field << 3 | WIRETYPE_LENGTH_DELIMITED;
-    value = varint();
-    advance(value);
     return true;
   }
 
@@ -170,37 +131,30 @@ final class ProtoReader {
     }
   }
 
-  /** A tag from 128 to 255 is its own low byte, and then a one. */
-  private boolean takeTag(int expected) {
-    int at = position;
-    int end = at + 1 + (expected >>> 7);
-    if (end > limit || bytes[at] != (byte) expected || (end - at > 1 && bytes[at + 1] != 1)) {
+  /**
+   * Nearly every field has a tag of one byte, and then a number or length of under eight. Those are
+   * read in one load, with no branch that depends on their size.
+   */
+  private boolean nextIfShort() {
+    int first = bytes[position];
+    long word = (long) LONGS.get(bytes, position + 1);
+    long ends = ~word & CONTINUATION_BITS;
+    // Only varints and lengths have neither of the wire type's outer bits.
+    if ((first & 0x85) != 0 || ends == 0) {
       return false;
     }
-    position = end;
-    return true;
-  }
-
-  /** One of up to eight bytes is read in one load, with no branch that depends on its size. */
-  private long varint() {
-    int at = position;
-    if (at > bytes.length - Long.BYTES) {
-      return varintByBytes();
-    }
-    long word = (long) LONGS.get(bytes, at);
-    long ends = ~word & CONTINUATION_BITS;
-    at += 1 + (Long.numberOfTrailingZeros(ends) >>> 3);
-    if (ends == 0 || at > limit) {
-      return varintByBytes();
-    }
-    position = at;
     word &= (ends ^ (ends - 1)) & ~CONTINUATION_BITS;
     word = (word & 0x00FF00FF00FF00FFL) | (word & 0xFF00FF00FF00FF00L) >>> 1;
     word = (word & 0x0000FFFF0000FFFFL) | (word & 0xFFFF0000FFFF0000L) >>> 2;
-    return (word & 0x00000000FFFFFFFFL) | (word & 0xFFFFFFFF00000000L) >>> 4;
+    word = (word & 0x00000000FFFFFFFFL) | (word & 0xFFFFFFFF00000000L) >>> 4;
+    tag = first;
+    value = word;
+    advance(
+        2 + (Long.numberOfTrailingZeros(ends) >>> 3) + ((first & 7) == WIRETYPE_VARINT ? 0 : word));
+    return true;
   }
 
-  private long varintByBytes() {
+  private long varint() {
     long result = 0;
     int at = position;
     for (int shift = 0; shift < Long.SIZE && at < limit; shift += 7) {

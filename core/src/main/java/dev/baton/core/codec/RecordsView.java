@@ -55,63 +55,48 @@ public final class RecordsView {
 
   RecordsView read(byte[] bytes, int offset, int length) {
     clear();
-    for (in.open(bytes, offset, length); in.hasNext(); ) {
-      int from = in.position();
-      takeProducersFields();
-      takeLeadersFields();
-      if (in.position() == from && in.next()) {
-        readRareField();
+    for (in.open(bytes, offset, length); in.next(); ) {
+      switch (in.field()) {
+        case Records.PRODUCER_ID_FIELD_NUMBER -> {
+          hasProducerId = true;
+          producerId = in.number();
+        }
+        case Records.PRODUCER_EPOCH_FIELD_NUMBER -> producerEpoch = (int) in.number();
+        case Records.FIRST_SEQUENCE_FIELD_NUMBER -> firstSequence = (int) in.number();
+        case Records.COUNT_FIELD_NUMBER -> count = (int) in.number();
+        case Records.MAX_TIMESTAMP_FIELD_NUMBER -> maxTimestamp = in.number();
+        case Records.PAYLOAD_FIELD_NUMBER -> {
+          payloadOffset = in.offset();
+          payloadLength = in.length();
+        }
+        case Records.CHECKSUM_FIELD_NUMBER -> checksum = (int) in.number();
+        case Records.APPEND_TIME_MS_FIELD_NUMBER -> appendTimeMs = in.number();
+        case Records.CLOSES_CHUNK_FIELD_NUMBER -> closesChunk = in.number();
+        case Records.SCHEDULED_FIELD_NUMBER -> {
+          scheduled = scheduled.isEmpty() ? new ArrayList<>() : scheduled;
+          scheduled.add(in.message(Scheduled.parser()));
+        }
+        case Records.RECEIVED_BY_FIELD_NUMBER -> receivedBy = (int) in.number();
+        case Records.ELAPSED_MS_FIELD_NUMBER -> elapsedMs = in.number();
+        case Records.FINGERPRINT_FIELD_NUMBER -> fingerprint = (int) in.number();
+        case Records.OWNER_FIELD_NUMBER -> owner = (int) in.number();
+        case Records.STANDS_FOR_FIELD_NUMBER -> {
+          hasStandsFor = true;
+          standsFor = in.number();
+        }
+        case Records.PREDECESSOR_FIELD_NUMBER -> predecessor = (int) in.number();
+        case Records.ANY_QUORUM_FIELD_NUMBER -> anyQuorum = in.flag();
+        case Records.SENT_AFTER_INDEX_FIELD_NUMBER -> sentAfterIndex = in.number();
+        case Records.SENT_TIMESTAMP_FIELD_NUMBER -> {
+          hasSentTimestamp = true;
+          sentTimestamp = in.number();
+        }
+        case Records.TRANSACTIONAL_FIELD_NUMBER ->
+            transactional = in.message(Records.Transactional.parser());
+        default -> {}
       }
     }
     return this;
-  }
-
-  private void takeProducersFields() {
-    int from = in.position();
-    producerId = in.takeNumber(Records.PRODUCER_ID_FIELD_NUMBER, producerId);
-    hasProducerId |= in.position() > from;
-    producerEpoch = in.takeInt(Records.PRODUCER_EPOCH_FIELD_NUMBER, producerEpoch);
-    firstSequence = in.takeInt(Records.FIRST_SEQUENCE_FIELD_NUMBER, firstSequence);
-    count = in.takeInt(Records.COUNT_FIELD_NUMBER, count);
-    maxTimestamp = in.takeNumber(Records.MAX_TIMESTAMP_FIELD_NUMBER, maxTimestamp);
-    if (in.takeBytes(Records.PAYLOAD_FIELD_NUMBER)) {
-      payloadOffset = in.offset();
-      payloadLength = in.length();
-    }
-    checksum = in.takeFixed(Records.CHECKSUM_FIELD_NUMBER, checksum);
-    fingerprint = in.takeFixed(Records.FINGERPRINT_FIELD_NUMBER, fingerprint);
-    anyQuorum = in.takeFlag(Records.ANY_QUORUM_FIELD_NUMBER, anyQuorum);
-    owner = in.takeFixed(Records.OWNER_FIELD_NUMBER, owner);
-  }
-
-  /** Those of the {@link Stamp}, which come last. */
-  private void takeLeadersFields() {
-    appendTimeMs = in.takeNumber(Records.APPEND_TIME_MS_FIELD_NUMBER, appendTimeMs);
-    closesChunk = in.takeNumber(Records.CLOSES_CHUNK_FIELD_NUMBER, closesChunk);
-    receivedBy = in.takeInt(Records.RECEIVED_BY_FIELD_NUMBER, receivedBy);
-    elapsedMs = in.takeNumber(Records.ELAPSED_MS_FIELD_NUMBER, elapsedMs);
-  }
-
-  private void readRareField() {
-    switch (in.field()) {
-      case Records.SCHEDULED_FIELD_NUMBER -> {
-        scheduled = scheduled.isEmpty() ? new ArrayList<>() : scheduled;
-        scheduled.add(in.message(Scheduled.parser()));
-      }
-      case Records.STANDS_FOR_FIELD_NUMBER -> {
-        hasStandsFor = true;
-        standsFor = in.number();
-      }
-      case Records.PREDECESSOR_FIELD_NUMBER -> predecessor = (int) in.number();
-      case Records.SENT_AFTER_INDEX_FIELD_NUMBER -> sentAfterIndex = in.number();
-      case Records.SENT_TIMESTAMP_FIELD_NUMBER -> {
-        hasSentTimestamp = true;
-        sentTimestamp = in.number();
-      }
-      case Records.TRANSACTIONAL_FIELD_NUMBER ->
-          transactional = in.message(Records.Transactional.parser());
-      default -> {}
-    }
   }
 
   private void clear() {
@@ -126,11 +111,7 @@ public final class RecordsView {
     checksum = 0;
     appendTimeMs = 0;
     closesChunk = Stamp.ABSENT;
-    // A store of a reference costs a barrier.
-    if (!scheduled.isEmpty() || transactional != null) {
-      scheduled = List.of();
-      transactional = null;
-    }
+    scheduled = List.of();
     receivedBy = 0;
     elapsedMs = Stamp.ABSENT;
     fingerprint = 0;
@@ -142,5 +123,6 @@ public final class RecordsView {
     sentAfterIndex = 0;
     hasSentTimestamp = false;
     sentTimestamp = 0;
+    transactional = null;
   }
 }

@@ -1,7 +1,6 @@
 package dev.baton.core.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.baton.core.proto.Ack;
 import java.util.Arrays;
@@ -9,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class ProtoWriterTest {
   @Test
-  void numbersOfEverySizeAreWrittenAndReadAsByProtobuf() {
+  void numbersOfEverySizeAreWrittenAsByProtobuf() {
     for (int bits = 0; bits < Long.SIZE; bits++) {
       for (long value : new long[] {1L << bits, (2L << bits) - 1}) {
         var out = new ProtoWriter(0);
@@ -17,22 +16,8 @@ class ProtoWriterTest {
 
         byte[] expected = Ack.newBuilder().setIndex(value).build().toByteArray();
         assertThat(Arrays.copyOf(out.array(), out.size())).isEqualTo(expected);
-        for (byte[] source : new byte[][] {expected, out.array()}) {
-          ProtoReader in = new ProtoReader().open(source, 0, expected.length);
-          assertThat(in.takeNumber(Ack.INDEX_FIELD_NUMBER, 0)).isEqualTo(value);
-          assertThat(in.hasNext()).isFalse();
-        }
       }
     }
-  }
-
-  @Test
-  void aNumberThatRunsPastItsMessageIsMalformed() {
-    var out = new ProtoWriter(64);
-    out.number(Ack.INDEX_FIELD_NUMBER, 1 << 20);
-    ProtoReader in = new ProtoReader().open(out.array(), 0, out.size() - 1);
-
-    assertThatIllegalArgumentException().isThrownBy(() -> in.takeNumber(Ack.INDEX_FIELD_NUMBER, 0));
   }
 
   @Test
