@@ -1,7 +1,7 @@
 # Room on the protocol loop
 
 **Problem.** On real machines a source's protocol loop computes or waits for a core 95% of the time at Northwind's share. The goal was half of its time for a message.
-**It is missed.** The code here takes a few percent. A thread for peers' sockets takes up to 30%, and a flag of the JVM 8 to 11%, but each has a price, so neither is the default.
+**It is missed.** A thread for peers' sockets takes an eighth to a fifth on real machines, and is the default from six cores. The other changes take a few percent.
 
 ## Method
 
@@ -23,11 +23,18 @@ And of 641 samples in Java, 8% were summaries for metrics, 5% feeds that wait fo
 | With that reader, a number is written in one store, a leader's small entries lie in `EntryChunks`, and an outcome does not touch its batch | 34.2 | 32.0 | Yes. In the profile, encoding an entry fell from 3.7% to 1.2 |
 | A follower folds every 400 ms, and not every 125 | 31.5 | 32.5 | No, as no gain showed |
 | A feed without credit reads no entry and no `Leg`; `RealmClock` boxes and sorts nothing; a summary stays fresh four times as long | | | Yes. **Not timed**: the harness seldom does these, so they are sized only by the real profile |
-| **Peers' sockets on a thread of their own** (`Inbox`) | 32.9, 36.3 | 31.2, 34.8 | As `peer.threads=1`. The process took 10 and 13% more CPU |
+| **Peers' sockets on a thread of their own** (`Inbox`) | 32.9, 36.3 | 31.2, 34.8 | Yes, as `peer.threads=1`. The process took 10 and 13% more CPU |
 | The same with 12 nodes, at 12,000 a second | 109.5 | 77.0 | The process took 5% more |
 
 That thread reads, checks and writes frames, parses their headers and does TLS. Each connection may have 512 KiB waiting for the protocol loop, and a close follows its envelopes. The core sees the same calls in the same order.
-Its gain follows the number of envelopes, so a large realm should gain most. **No real machine has run it.** LONE
+Its gain follows the number of envelopes. Real nodes of six cores ran both ways side by side, with 21 to 29 in each group, and had equal CPU and waits for writes:
+
+| The protocol loop is on a core, % | Without that thread | With it |
+|---|--:|--:|
+| Sources | 64 | 56 |
+| Targets | 56 | 45 |
+
+A healthy source then carried 25,000 a second at a mean wait of 90 ms. A lone request crosses threads four times more. With three nodes and their client on four crowded cores, its p50 rose from 5.1 and 5.0 ms to 5.5 and 6.0.
 
 ## The JVM's flags
 
@@ -56,7 +63,7 @@ in turns on an idle 32-core AMD EPYC virtual machine:
 
 The build is not slower than 0.8.0, as [one pair of runs](short-of-room-measured.md#the-highest-rate) had suggested. Cores idle because a node has three busy threads, its protocol loop and two client loops, and all are nearly full.
 So 300,000 a second needs more client loops and a third off the protocol loop.
-SHARE
+
 ## Not built
 
 | Idea | Why not |

@@ -98,11 +98,11 @@ public record NodeConfig(
   private static final long DEFAULT_CHECKPOINT_BYTES = 128 << 20;
 
   /**
-   * With few peers, a thread for their sockets takes 4 to 8% off the protocol loop, and a message
-   * costs about a tenth more CPU. So it is for a node whose loop is full while cores are idle. See
-   * journal/replicating-by-the-link.md.
+   * On six cores, a thread for peers' sockets takes an eighth to a fifth off the protocol loop. On
+   * fewer it is off, as with few peers a message costs up to a tenth more CPU. Turn it on there if
+   * the loop is full while cores are idle. See journal/room-on-the-protocol-loop.md.
    */
-  private static final long DEFAULT_PEER_THREADS = 0;
+  private static final long MIN_CORES_FOR_PEER_THREAD = 6;
 
   /**
    * Three threads take up to a fifth of the work off the protocol loop, but each message then costs
@@ -148,7 +148,10 @@ public record NodeConfig(
                 .optional("client.threads", number(0, 1024))
                 .orElse(clientThreadsFor(cores))
                 .intValue(),
-            settings.optional("peer.threads", number(0, 1)).orElse(DEFAULT_PEER_THREADS).intValue(),
+            settings
+                .optional("peer.threads", number(0, 1))
+                .orElse(cores >= MIN_CORES_FOR_PEER_THREAD ? 1L : 0L)
+                .intValue(),
             settings
                 .optional("data.threads", number(1, ForkedThreads.MAX_THREADS))
                 .orElse(DEFAULT_DATA_THREADS)

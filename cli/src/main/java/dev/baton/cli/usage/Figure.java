@@ -44,6 +44,7 @@ public record Figure(String name, int decimals, ToDoubleFunction<NodeUsage> of) 
           percent("  of that in the kernel, %", "protocol.systemMs"),
           LOOP_WAITS,
           highest("its longest turn, ms", "longestTurnMs", 1),
+          cores("peer loop, cores", "peers.runMs"),
           cores("client loops, cores", "clients.runMs"),
           cores("  of that in the kernel", "clients.systemMs"),
           cores("client loops awaiting a core", "clients.waitMs"),

@@ -1,5 +1,7 @@
 package dev.baton.cli.usage;
 
+import static java.util.Map.entry;
+
 import dev.baton.bench.report.HostCounters;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -17,17 +19,18 @@ import java.util.TreeMap;
 final class ProcessCounters {
   /** By how a thread's name begins. The kernel keeps only 15 letters of it. */
   private static final Map<String, String> GROUPS =
-      Map.of(
-          "protocol", "protocol",
-          "clients", "clients",
-          "baton-journal", "journal",
-          "baton-storage", "store",
-          "baton-reader", "store",
-          "transfers", "transfers",
-          "C1 Compiler", "compilers",
-          "C2 Compiler", "compilers",
-          "GC Thread", "collector",
-          "G1 ", "collector");
+      Map.ofEntries(
+          entry("protocol", "protocol"),
+          entry("peers", "peers"),
+          entry("clients", "clients"),
+          entry("baton-journal", "journal"),
+          entry("baton-storage", "store"),
+          entry("baton-reader", "store"),
+          entry("transfers", "transfers"),
+          entry("C1 Compiler", "compilers"),
+          entry("C2 Compiler", "compilers"),
+          entry("GC Thread", "collector"),
+          entry("G1 ", "collector"));
 
   // Fields after the command's name; see proc_pid_stat(5).
   private static final int USER_TICKS = 11;
