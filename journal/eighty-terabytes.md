@@ -37,7 +37,7 @@ With reads in the ration too, the disk did 27 MB/s beyond its writes, and merges
 What is left between 10.2 hours and 8 is then the cost of live records: a merge reads and writes each once more. Merging less during a move would need the heap for its runs, and was not tried.
 At an eighth of the rates the result is worse. Steps of a megabyte and limits in milliseconds do not scale, and the cores were short.
 
-**Live p99** is 0.7 to 1.7 times the control's where each node has its own disk. Where six nodes copy at 290 MB/s each on the one disk that holds their journals, it is three to four times.
+**Live p99** is 0.6 to 1.7 times the control's where each node has its own disk. Where six nodes copy at 290 MB/s each on the one disk that holds their journals, it is three to four times.
 The pacer lets syncs be 25 ms late for 60% of the time, which keeps waits under a second but not p99 within twice a control of 44 ms. That cause is from the contrast and the code: the syncs were not timed.
 
 ## A core's rate
