@@ -78,7 +78,7 @@ In the model, with the credits and the queue, and before the loop had its own ra
 
 On the last build `shared-disk` waited 1.1 s with 15% done after 40 s, and `kills` 1.3 s with 57% after 60 s. `packets-90` waits 4.4 s with no move too.
 In the 3.2 s of `shared-disk`, former members had 18% of the disk, and copies next to nothing. At half of the link, the hold and the consumers want more than the way back carries.
-The standbys fall behind there, and what is then sent to them delays deliveries.
+The standbys fall behind there, and what was then sent to them delayed deliveries, until [they too kept to a rate](regions.md).
 
 A plain copy of 800 MB with no load, on the same four cores, ran at 75 and 64 MB/s a node to `packs`, and 164 and 131 back. One run of 0.9.0 had 73 and 151.
 

@@ -26,3 +26,38 @@ With live writes at half of the link, a hold made deliveries wait 153 s. Nothing
 | Each node scales its rate by the limit over the sum | States of resting links are up to 5 s old, so it would swing above the limit |
 | A short queue for the standbys' credit | Credit returns after a sync, so a slow disk would pass for a full link |
 | Compress the whole answer on the transfer loop | `packs` would expand it and compress it again |
+
+## Results
+
+`scripts/measure regions` on 20 Mbit/s, with three nodes on each side, 10 to 30 MB of random history in batches of up to 1 MB, and stock Java clients in the old region.
+All shared four cores of a busy machine with compilers and tests. Waits include the hold. Each figure is one run.
+
+RESULTS
+
+The runs of 0.10.0 had 80 and 40 MB of history. Under the limit, use is the most that nodes sent in any 10 s.
+
+**At 150 ms and half of the link, deliveries miss 3 s**, and the cause is the consumer. With no hold and no packet lost they also waited 6.5 s, against 9.5 s with one. Java's `receive.buffer.bytes` of 64 kB lets a connection
+carry about 430 kB a second there, and each needed more. With `-1` the wait was 3.9 s, after packets were lost while nodes sent under a fifth of the link. Both runs with a hold came before standbys gave way at once.
+
+**The link's use misses 70% in short moves at 80 and 150 ms.** It is 75 to 80% in their first halves. It then sinks, probably as nodes run out of partitions and the rest take about eleven delays of the feedback to double their rates.
+
+## What each step gained
+
+| Step, at 80 ms | Before | After |
+|---|---|---|
+| Standbys keep to a rate, with the pacing below and the copy first: worst delivery at half of the link | 153 s | 2.7 s |
+| They give way at once | 2.7 s | 2.2 s |
+| Every answer is paced, its rate can change, and the first fall is small: use at a sixth | 47% | 71% |
+| The same: packets lost for 50 MB | about 790 | 84 |
+
+## Wrong guesses
+
+- **That a slower rise would be enough.** Use fell from 57 to 47%. A read was paid for by the size of the last answers, so two large batches could come side by side, each at the full rate, and keep it for seconds.
+- **That the queue's length says how far a rate is too high.** A few percent fill a router's buffer before the first fall shows, so each fall halved the rate, often twice.
+- **That the hold caused the waits at 150 ms.** The control without one waited too.
+
+## What is left
+
+- A pause discards the partitions that a plan which copies first has half copied, so they cross again. So do the reads under way when a leader changes, and all that a dead leader had alone.
+- If a leader's disk is low, each of its followers crosses for what the other does not have yet.
+- Nodes that are cut off from each other, but not from the other cluster, each take the limit for their own side.
