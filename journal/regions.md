@@ -32,21 +32,32 @@ With live writes at half of the link, a hold made deliveries wait 153 s. Nothing
 `scripts/measure regions` on 20 Mbit/s, with three nodes on each side, 10 to 30 MB of random history in batches of up to 1 MB, and stock Java clients in the old region.
 All shared four cores of a busy machine with compilers and tests. Waits include the hold. Each figure is one run.
 
-RESULTS
+| Round trip; live writes | Worst write, s | Worst delivery, s | Use of the link |
+|---|--:|--:|--:|
+| 0.10.0: 80 ms; a sixth | **4.3** | **6.2** | **57%** |
+| 0.10.0: 80 ms; half | 2.1 | **153** | 73% |
+| 30 ms; a sixth | 0.3 | 0.6 | 73% |
+| 80 ms; a sixth | 0.7, 0.6 | 1.4, 1.2 | **68, 67%** |
+| 150 ms; a sixth | 0.7 | 1.4 | **61%** |
+| 30 ms; half | 0.5 | 1.6 | 89% |
+| 80 ms; half | 0.8, 0.6 | 2.2, 2.7 | 87, 87% |
+| 150 ms; half | 1.2 | **9.5** | 78% |
+| 80 ms; a sixth, with the link halved for 30 s | 1.0 | 1.6 | 72% |
+| The same with a source killed, under a limit of 1.5 MB/s | 0.6, 0.5 | 1.7, 1.4 | 105, 102% of the limit |
 
 The runs of 0.10.0 had 80 and 40 MB of history. Under the limit, use is the most that nodes sent in any 10 s.
 
 **At 150 ms and half of the link, deliveries miss 3 s**, and the cause is the consumer. With no hold and no packet lost they also waited 6.5 s, against 9.5 s with one. Java's `receive.buffer.bytes` of 64 kB lets a connection
 carry about 430 kB a second there, and each needed more. With `-1` the wait was 3.9 s, after packets were lost while nodes sent under a fifth of the link. Both runs with a hold came before standbys gave way at once.
 
-**The link's use misses 70% in short moves at 80 and 150 ms.** It is 75 to 80% in their first halves. It then sinks, probably as nodes run out of partitions and the rest take about eleven delays of the feedback to double their rates.
+**The link's use misses 70% in short moves at 80 and 150 ms.** It is about 75% in their first halves. It then sinks, probably as nodes run out of partitions and the rest take about eleven delays of the feedback to double their rates.
 
 ## What each step gained
 
 | Step, at 80 ms | Before | After |
 |---|---|---|
 | Standbys keep to a rate, with the pacing below and the copy first: worst delivery at half of the link | 153 s | 2.7 s |
-| They give way at once | 2.7 s | 2.2 s |
+| They give way at once: no gain was shown | 2.7 s | 2.2, 2.7 s |
 | Every answer is paced, its rate can change, and the first fall is small: use at a sixth | 47% | 71% |
 | The same: packets lost for 50 MB | about 790 | 84 |
 

@@ -111,7 +111,7 @@ class MeasureIT {
     String out = measure(settings, "regions --partitions 4 --rate 50 --warm-up 0s");
 
     assertThat(out).contains("passed");
-    // These records shrink to a third, and three members need them.
+    // Three members need these records, which compress to about half.
     assertThat(out).containsPattern("Nodes sent [12]?[0-9](\\.[0-9]+)? MB there for 30 MB");
   }
 

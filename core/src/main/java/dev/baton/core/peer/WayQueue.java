@@ -23,6 +23,12 @@ public record WayQueue(int percent, long feedbackMs) {
   /** A queue has to stand, and a heartbeat has to pass it. */
   private static final long FEEDBACK_MS = 200;
 
+  /**
+   * A late loop adds far less than its lateness to the shortest recent trip. Taking all of it off
+   * would hide a full link whenever nodes are short of CPU.
+   */
+  private static final int MOST_PERCENT_AT_DISTANT_ENDS = 20;
+
   public static SpareRate newRate(long roundTripMs) {
     return new SpareRate(
         LEAST_BYTES_PER_SECOND,
@@ -62,8 +68,10 @@ public record WayQueue(int percent, long feedbackMs) {
     int fromPeer = link.delay.percentFromPeer();
     int onTheWay = inbound ? fromPeer : link.delay.percent() - fromPeer;
     int atTheEnds = percentAt(directory.nodeState()) + percentAt(link.nodeState);
-    int percent = Math.max(0, onTheWay - atTheEnds);
-    return link.delay.roundTripMs() < ClusterLink.DISTANT_MS ? percent : 2 * percent;
+    if (link.delay.roundTripMs() < ClusterLink.DISTANT_MS) {
+      return Math.max(0, onTheWay - atTheEnds);
+    }
+    return 2 * Math.max(0, onTheWay - Math.min(atTheEnds, MOST_PERCENT_AT_DISTANT_ENDS));
   }
 
   private static int percentAt(NodeState end) {
