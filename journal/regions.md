@@ -65,6 +65,8 @@ carry about 430 kB a second there, and each needed more. With `-1` the wait was 
 
 - **That a slower rise would be enough.** Use fell from 57 to 47%. A read was paid for by the size of the last answers, so two large batches could come side by side, each at the full rate, and keep it for seconds.
 - **That the queue's length says how far a rate is too high.** A few percent fill a router's buffer before the first fall shows, so each fall halved the rate, often twice.
+- **That both ends' lateness should come off the queue.** With librdkafka, 150 MB and nodes short of CPU, the copy then kept the link full, and a write waited 4.0 s, against 2.0 s on quiet cores.
+  Now at most 5 ms comes off. On crowded cores writes then waited 1.5 s in the copy, and 4.0 s before it, with the link idle and a source short of CPU. Only the second runs at 80 ms without a fault have this change.
 - **That the hold caused the waits at 150 ms.** The control without one waited too.
 
 ## What is left
