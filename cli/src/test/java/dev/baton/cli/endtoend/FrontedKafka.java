@@ -11,11 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -114,7 +116,20 @@ final class FrontedKafka {
   List<TopicPartition> createTopic(String name, int partitions) throws Exception {
     var topic = new NewTopic(name, partitions, (short) brokers);
     kafka.admin().createTopics(List.of(topic)).all().get();
-    return IntStream.range(0, partitions).mapToObj(it -> new TopicPartition(name, it)).toList();
+    List<TopicPartition> all =
+        IntStream.range(0, partitions).mapToObj(it -> new TopicPartition(name, it)).toList();
+    Program.await("its leaders serve " + name, () -> areServed(all));
+    return all;
+  }
+
+  /** A leader that is still starting refuses a producer's first batch, and takes its second. */
+  private boolean areServed(List<TopicPartition> partitions) throws InterruptedException {
+    var ends = partitions.stream().collect(Collectors.toMap(it -> it, _ -> OffsetSpec.latest()));
+    try {
+      return kafka.admin().listOffsets(ends).all().get().size() == partitions.size();
+    } catch (ExecutionException _) {
+      return false;
+    }
   }
 
   /** Returns once applications can be pointed at Baton. */
