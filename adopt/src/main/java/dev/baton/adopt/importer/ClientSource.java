@@ -42,7 +42,8 @@ public final class ClientSource implements SourceKafka {
   @Override
   public void append(PartitionId partition, ByteString batch, Consumer<Appended> done) {
     reads.expectRecords(partition);
-    leaders.find(partition, done::accept, it -> appends.send(it, batch, done));
+    leaders.call(
+        partition, failed -> failed, done, (it, answer) -> appends.send(it, batch, answer));
   }
 
   /** Off the protocol loop, as it expands and compresses. */
@@ -56,13 +57,21 @@ public final class ClientSource implements SourceKafka {
 
   @Override
   public void fetch(PartitionId partition, long offset, int lastEpoch, Consumer<Fetched> done) {
-    leaders.find(partition, done::accept, it -> reads.read(partition, it, offset, lastEpoch, done));
+    leaders.call(
+        partition,
+        failed -> failed,
+        done,
+        (it, answer) -> reads.read(partition, it, offset, lastEpoch, answer));
   }
 
   @Override
   public void end(PartitionId partition, Consumer<Measured> done) {
     reads.expectRecords(partition);
-    leaders.find(partition, done::accept, it -> bounds.ask(it, KafkaSource.Bound.END, done));
+    leaders.call(
+        partition,
+        failed -> failed,
+        done,
+        (it, answer) -> bounds.ask(it, KafkaSource.Bound.END, answer));
   }
 
   @Override

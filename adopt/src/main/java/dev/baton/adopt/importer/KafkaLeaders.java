@@ -10,10 +10,12 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -32,26 +34,59 @@ import org.apache.kafka.common.requests.MetadataRequest;
  * Finds the brokers that lead Kafka's partitions, and brings their answers to the protocol loop.
  */
 final class KafkaLeaders {
+  private record Call(KafkaPartition partition, Runnable fail) {}
+
   private final RealmView realm;
   private final KafkaCluster kafka;
   private final Executor loop;
+  private final Set<Call> unanswered = Collections.newSetFromMap(new IdentityHashMap<>());
 
   KafkaLeaders(RealmView realm, KafkaCluster kafka, Executor loop) {
     this.realm = realm;
     this.kafka = kafka;
     this.loop = loop;
+    kafka.onChange(() -> loop.execute(this::failOutdated));
   }
 
-  void find(PartitionId id, Consumer<Failed> failed, Consumer<KafkaPartition> found) {
+  /**
+   * Makes the call at the partition's leader. It fails as soon as Kafka names another, since a
+   * frozen broker would keep it until the link's timeout, and writes would wait for that.
+   */
+  <A> void call(
+      PartitionId id,
+      Function<Failed, A> failure,
+      Consumer<A> done,
+      BiConsumer<KafkaPartition, Consumer<A>> request) {
     Topic topic = realm.catalog().topic(id.topic());
     KafkaView view = kafka.view();
     KafkaPartition partition =
         topic == null ? null : view.partition(TopicIds.of(realm.catalog(), topic), id.index());
-    if (partition != null && view.broker(partition.leader()) != null) {
-      found.accept(partition);
-    } else {
+    if (partition == null || view.broker(partition.leader()) == null) {
       String cause = partition == null ? "Kafka does not describe it" : "it has no leader on Kafka";
-      soon(() -> failed.accept(new Failed(kafka.problem().orElse(cause))));
+      soon(() -> done.accept(failure.apply(new Failed(kafka.problem().orElse(cause)))));
+      return;
+    }
+    var call =
+        new Call(
+            partition,
+            () -> done.accept(failure.apply(new Failed("Kafka has elected another leader"))));
+    unanswered.add(call);
+    request.accept(
+        partition,
+        answer -> {
+          if (unanswered.remove(call)) {
+            done.accept(answer);
+          }
+        });
+  }
+
+  private void failOutdated() {
+    KafkaView view = kafka.view();
+    for (Call call : List.copyOf(unanswered)) {
+      KafkaPartition now = view.partition(call.partition.topicId(), call.partition.index());
+      if (now != null && now.leader() != call.partition.leader() && unanswered.remove(call)) {
+        call.fail.run();
+      }
     }
   }
 
