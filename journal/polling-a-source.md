@@ -42,6 +42,9 @@ The rivals were reasoned about, and not built.
 Each forwarded write waits for its partition's next fetch. So every broker has three connections for reading (`Reads`): for partitions that had a record in the last 3 s,
 for idle ones, and for history. A write moves its partition's waiting read to the first. Appends take any free one of eight.
 
+A call fails as soon as a poll names another leader. With each of three brokers frozen in turn, which Kafka replaces after 9 s, the worst waits were 9.5 to 9.8 s,
+and 10.9 to 11.6 s when calls waited for the link's timeout. That was one run each. An earlier run of the latter kind, whose frozen broker was a controller too, waited 16.9 s.
+
 One broker of Kafka 4.4 with 3,006 partitions and 512 MB was adopted once, on four shared cores. The catalog took 21 s with the nodes' start, the copies 27 s, and the cuts 8 s at 500 a second.
 With no client, each node then used a tenth of a core, and the broker 0.4 with only its first compiler. Fetch sessions would lower that, and are not used.
 
@@ -50,6 +53,7 @@ With no client, each node then used a tenth of a core, and the broker 0.4 with o
 - **One batch a round trip is enough to write back.** With three brokers, three nodes and the bench on four cores, the busiest of 24 partitions got 55 batches a second at 500 messages a second.
   Kafka took no more than that, so `move back` did not end in 30 s. A warning in the plan was built and removed again, as writing back now merges batches.
 - **The report can wait for Kafka to reach Baton's end.** It then took minutes. It now compares what Kafka has, which must include all that was copied.
+- **A topic is gone once Kafka has answered its deletion.** On 3.6 a broker still listed it, and it came back on Baton for a moment. A deletion now waits up to 5 s for all brokers.
 - **The envoy must pace the start of copies.** Leaders already take turns at history, and the limit only delayed new topics.
 
 ## What is missing
