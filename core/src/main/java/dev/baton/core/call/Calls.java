@@ -99,6 +99,9 @@ public final class Calls {
     }
   }
 
+  /** A node that leads again may have passed its last term's batches on, and get them back late. */
+  private record Remote(int node, int leaderEpoch) {}
+
   private record Served(Leadership term, Service service, Service entrance) {}
 
   private final Host host;
@@ -404,7 +407,9 @@ public final class Calls {
       return local.term().takesWrites() ? local.term() : null;
     }
     Route route = host.routes().get(partition);
-    return route != null && host.directory().isUp(route.getLeader()) ? route.getLeader() : null;
+    return route != null && host.directory().isUp(route.getLeader())
+        ? new Remote(route.getLeader(), route.getLeaderEpoch())
+        : null;
   }
 
   private void leaveLine(BatchLines.Key line, Pending pending, Reply reply, boolean mayReturn) {
@@ -477,7 +482,7 @@ public final class Calls {
     BatchLines.Key line = pending.line;
     // Another node's batch may come round to this one again, and must not wait for itself then.
     if (line != null && line.origin() == host.node()) {
-      lines.onSent(line, pending.id, node);
+      lines.onSent(line, pending.id, new Remote(node, route.getLeaderEpoch()));
       pending.onAnswer = reply -> leaveLine(line, pending, reply, false);
     } else {
       pending.onAnswer = reply -> finish(pending, reply);

@@ -252,6 +252,33 @@ class FrontStoriesTest extends Stories {
   }
 
   @Test
+  void aPlainBatchDoesNotOvertakeOneThatItsLeaderPassedOnBeforeItLedAgain() {
+    front(Map.of());
+    scenario.runFor(8_000);
+    Machine first = leader();
+    Machine origin = realm.allBut(members()).getFirst();
+    List<Integer> seats = Routes.nodes(route().getLeg());
+    delay(it -> it.tag().number() == 0);
+    Writer writer = stage.plainWriter(partition).through(origin);
+    wires.stall(List.of(origin), List.of(first), 40);
+    writer.write();
+    scenario.runFor(5);
+    stage.sendPlan(partition, seats.reversed());
+    scenario.runUntil("another leader forwards it", () -> !delayed.isEmpty());
+    assertThat(delayed.getFirst().node()).isNotEqualTo(first.id());
+    stage.sendPlan(partition, seats);
+    scenario.runUntil("the first leads again", () -> leader().equals(first));
+    scenario.runFor(300);
+
+    writer.write();
+    scenario.runFor(300);
+    kafka.intercept(_ -> false);
+
+    stage.check();
+    assertThat(writer.offsets()).containsOnlyKeys(0, 1);
+  }
+
+  @Test
   void forwardingKeepsUpWithManyPlainBatchesForEachRoundTrip() {
     front(Map.of());
     log.limitBatches(1_000);
