@@ -57,6 +57,8 @@ public abstract class Segments extends ReferringFiles {
   private final Map<PartitionId, SortedMap<Long, Segment>> byPartitionAndNumber = new HashMap<>();
   private final SortedMap<Long, Segment> unsynced = new TreeMap<>();
   private final SortedMap<Long, Segment> byNumber = new TreeMap<>();
+
+  /** Only segments, as a store without any never empties it. */
   private final Queue<RunFile> unused;
 
   /** The runs that the start took from the list of full segments, with no look at their files. */
@@ -80,7 +82,14 @@ public abstract class Segments extends ReferringFiles {
 
   private Segments(Disk folder, StorageSettings settings, Queue<RunFile> unused)
       throws IOException {
-    super(folder, settings, unused::add);
+    super(
+        folder,
+        settings,
+        file -> {
+          if (Segment.isSegment(file)) {
+            unused.add(file);
+          }
+        });
     this.unused = unused;
 
     writebacks = new Writebacks(folder);
@@ -100,19 +109,17 @@ public abstract class Segments extends ReferringFiles {
   }
 
   protected final boolean hasUnusedSegments() {
-    return unused.stream().anyMatch(Segment::isSegment);
+    return !unused.isEmpty();
   }
 
   protected final void deleteUnusedSegments(Rest rest) throws IOException {
     while (!unused.isEmpty() && rest.take(0)) {
       RunFile file = unused.remove();
-      if (Segment.isSegment(file)) {
-        Segment segment = stopSyncing(file.number());
-        // Freeing blocks can take many milliseconds a file, so writes must not wait for it.
-        shrink(file.name(), rest);
-        segment.delete();
-        forget(segment);
-      }
+      Segment segment = stopSyncing(file.number());
+      // Freeing blocks can take many milliseconds a file, so writes must not wait for it.
+      shrink(file.name(), rest);
+      segment.delete();
+      forget(segment);
     }
   }
 
