@@ -45,6 +45,24 @@ class ReleaseStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void theOnlyGoodCopyOfABatchGoesOnlyOnceItsSuccessorHasIt() {
+    start(4, 0);
+    seat(1, 2, 3);
+    List<Machine> staying =
+        members().stream().filter(it -> it.id() != route().getLeader()).toList();
+    staying.forEach(it -> it.drive().garbleNext(partition::equals));
+    writeChunks(2);
+    Machine leaving = leader();
+    long digest = digestOn(leaving);
+    staying.forEach(it -> assertThat(digestOn(it)).isNotEqualTo(digest));
+
+    seat(staying.getFirst().id(), staying.getLast().id(), 4);
+
+    assertThat(Routes.names(route(), leaving.id())).isFalse();
+    assertThat(digestOn(realm.machine(4))).isEqualTo(digest);
+  }
+
+  @Test
   void theMembersThatStayReadItBackIfMoreLeaveThanCome() {
     start(4, 0);
     seat(1, 2, 3, 4);
@@ -123,6 +141,15 @@ class ReleaseStoriesTest extends MaintenanceStories {
             }
           }
         });
+  }
+
+  private long digestOn(Machine machine) {
+    long end = bounds(leader()).orElseThrow().getOffset();
+    var digests = new ArrayList<Long>();
+    Incarnation process = machine.process();
+    process.run(() -> process.store().digest(partition, 0, end, digests::add));
+    scenario.runUntil("it is read", () -> !digests.isEmpty());
+    return digests.getFirst();
   }
 
   private void seat(Integer... nodes) {
