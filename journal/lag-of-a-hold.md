@@ -28,6 +28,11 @@ Survivors keep both in memory, and the seal that they write carries that **last 
 | Standbys report every end offset | 24,000 partitions on three standbys would cost the link about 1 MB/s while all is well |
 | Ask the nodes when someone looks | A scrape cannot wait for a full link, and the survivors would know nothing |
 
+## Where it first said too much
+
+A second reader showed two false claims. A standby that is down has no feed and no state, so nobody counted it and all were "in step". Its partitions are now unknown.
+And the last word is about the log's end, which a snapshot brings up to date. So `abandon` said "has all that was acknowledged" of a copy that had no record at all. It now says that earlier ones are lacking.
+
 ## What it cannot know
 
 - What a cluster acknowledged after its last word. The list says so, with that time.

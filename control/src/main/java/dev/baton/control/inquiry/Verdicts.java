@@ -173,7 +173,8 @@ final class Verdicts {
   }
 
   private static MissedWrites missedAt(Crossing crossing) {
-    return MissedWrites.of(crossing.getLastWord(), crossing.getSealOffset());
+    return MissedWrites.of(
+        crossing.getLastWord(), crossing.getSealOffset(), crossing.getLost().getRecords() > 0);
   }
 
   private void note(Verdict of, String flaw) {

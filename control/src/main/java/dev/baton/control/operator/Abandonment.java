@@ -218,20 +218,22 @@ final class Abandonment {
       List<Copy> held = bestFirst(item, inventory);
       Optional<Route> lostRoute = Stranding.lostRoute(lost, item.route(), held);
       boolean stranded = lostRoute.isPresent();
+      // With no leader nothing can be written off, and recover will list it again.
+      boolean isLeftToRecovery = retired && !stranded && awaitsRecovery(item, inventory);
+      Optional<IncompleteHistory> incomplete =
+          !isLeftToRecovery && (stranded || Routes.hasHistoryOn(item.route(), lost))
+              ? IncompleteHistory.ofMoved(item, inventory, held, stranded)
+              : Optional.empty();
       if (!item.route().getDeleted() && stranded) {
         List<Copy> copies = held.stream().filter(Stranding::holdsAnything).toList();
         List<Integer> heirNodes = nodesOf(heir).toList();
         salvage(
             StrandedPartition.of(
                 item, lostRoute.get(), copies, inventory, catalog.content(), heirNodes),
-            now);
+            now,
+            incomplete.flatMap(it -> it.only(records -> !records.isScheduled())).isPresent());
       }
-      // With no leader nothing can be written off, and recover will list it again.
-      boolean isLeftToRecovery = retired && !stranded && awaitsRecovery(item, inventory);
-      if (!isLeftToRecovery && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
-        IncompleteHistory.ofMoved(item, inventory, held, stranded)
-            .ifPresent(history -> writeOff(history, now));
-      }
+      incomplete.ifPresent(history -> writeOff(history, now));
       raisesLevel |= waits && losses.size() > noted;
     }
     if (acts && raisesLevel) {
@@ -364,8 +366,8 @@ final class Abandonment {
         .anyMatch(node -> node.getMaxFeatureLevel() < FeatureLevel.FENCES);
   }
 
-  private void salvage(StrandedPartition partition, boolean now) {
-    losses.add(partition.describe(now));
+  private void salvage(StrandedPartition partition, boolean now, boolean lacksEarlier) {
+    losses.add(partition.describe(now, lacksEarlier));
     if (now) {
       String cluster = requireNonNull(host.directory().info(partition.chosen())).getCluster();
       Inquiry.Salvage.Builder order =

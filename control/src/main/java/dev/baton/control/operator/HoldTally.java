@@ -25,13 +25,19 @@ final class HoldTally {
   void add(Route route) {
     if (route.hasStandbys() && Routes.partition(route).isData()) {
       partitions++;
-      NodeInfo leader = directory.info(route.getLeader());
-      boolean measures =
-          leader != null
-              && directory.isUp(leader.getId())
-              && leader.getMaxFeatureLevel() >= FeatureLevel.STANDBY_LAGS;
-      unknown += measures ? 0 : 1;
+      // Nobody else counts what a standby lacks while it is away, or the holes in its store.
+      boolean isKnown =
+          measures(route.getLeader())
+              && route.getStandbys().getNodesList().stream().allMatch(this::measures);
+      unknown += isKnown ? 0 : 1;
     }
+  }
+
+  private boolean measures(int node) {
+    NodeInfo info = directory.info(node);
+    return info != null
+        && directory.isUp(node)
+        && info.getMaxFeatureLevel() >= FeatureLevel.STANDBY_LAGS;
   }
 
   /** Null if no partition has standbys. */

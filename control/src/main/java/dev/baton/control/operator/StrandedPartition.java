@@ -117,11 +117,12 @@ record StrandedPartition(
 
   /**
    * @param now whether it goes on in this round. Until then its next offset rises with the clock
+   * @param lacksEarlier whether no survivor has some of the records before the best copy's end
    */
-  Loss describe(boolean now) {
+  Loss describe(boolean now, boolean lacksEarlier) {
     long end = best == null || !item.id().isData() ? 0 : best.getSpansList().getLast().getEnd();
     String next = NextLeg.of(terms).resumeOffset(end) + (now ? "" : " or later");
-    MissedWrites missed = MissedWrites.of(terms.getLastWord(), end);
+    MissedWrites missed = MissedWrites.of(terms.getLastWord(), end, lacksEarlier);
     String detail;
     if (best != null) {
       String further = terms.getSurveyedCount() > 0 ? ", or further if a store goes further" : "";

@@ -5,8 +5,8 @@ package dev.baton.core.api;
  * what the way back must first catch up on. Writes of the last half second are not counted.
  *
  * @param partitions the users' partitions that have standbys
- * @param unknownPartitions those whose leader is out of reach, or of a release that does not
- *     measure
+ * @param unknownPartitions those with a leader or standby that is out of reach, or of a release
+ *     that does not measure
  * @param ms the age of the oldest write that some standby lacks
  * @param records those that a standby lacks, added up over the partitions
  */

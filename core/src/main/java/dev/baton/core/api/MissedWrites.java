@@ -11,16 +11,18 @@ import java.util.List;
  *
  * @param records so many are lost for certain
  * @param keptUntilMs none from before this time is among them, or zero if that is not known
+ * @param lacksEarlier whether the copy also has holes before its end, which the rest leaves out
  * @param lastWordMs when the leader last said so. Nobody can count what it took after that
  */
-public record MissedWrites(long records, long keptUntilMs, long lastWordMs) {
+public record MissedWrites(long records, long keptUntilMs, boolean lacksEarlier, long lastWordMs) {
   /** Below this, a copy was as close behind as any can be seen to be. */
   private static final long IN_STEP_MS = 3_000;
 
-  public static MissedWrites of(LastWord word, long keptEndOffset) {
+  public static MissedWrites of(LastWord word, long keptEndOffset, boolean lacksEarlier) {
     return new MissedWrites(
         Math.max(0, word.getEndOffset() - keptEndOffset),
         word.getCompleteUntilMs(),
+        lacksEarlier,
         word.getAtMs());
   }
 
@@ -28,10 +30,15 @@ public record MissedWrites(long records, long keptUntilMs, long lastWordMs) {
     return new MissedWrites(
         records + other.records,
         Math.min(keptUntilMs, other.keptUntilMs),
+        lacksEarlier || other.lacksEarlier,
         Math.min(lastWordMs, other.lastWordMs));
   }
 
   public String describe() {
+    return describeEnd("the copy") + (lacksEarlier ? "; the copy lacks earlier records" : "");
+  }
+
+  private String describeEnd(String copy) {
     if (!isKnown()) {
       return "how far the copy was behind is not known";
     }
@@ -39,9 +46,12 @@ public record MissedWrites(long records, long keptUntilMs, long lastWordMs) {
       return "at least %,d acknowledged records are lost%s"
           .formatted(records, keptUntilMs == 0 ? "" : ", from " + span());
     }
-    return lastWordMs - keptUntilMs < IN_STEP_MS
-        ? "the copy was in step, and has all that was acknowledged until " + at(keptUntilMs)
-        : "the copy may lack what was acknowledged from " + span();
+    if (lastWordMs - keptUntilMs >= IN_STEP_MS) {
+      return copy + " may lack what was acknowledged from " + span();
+    }
+    return lacksEarlier
+        ? copy + " reaches to what was acknowledged at " + at(keptUntilMs)
+        : copy + " was in step, and has all that was acknowledged until " + at(keptUntilMs);
   }
 
   /** Of all the partitions that go on from a copy. */
@@ -57,7 +67,7 @@ public record MissedWrites(long records, long keptUntilMs, long lastWordMs) {
     return "Of %,d partitions that go on from a copy, %s.\nNo survivor can count what was acknowledged after about %s. If the lost cluster ran on, that is lost too.%s"
         .formatted(
             known.size(),
-            sum.describe().replace("the copy", "each"),
+            sum.describeEnd("each") + (sum.lacksEarlier ? ", and some lack earlier records" : ""),
             at(sum.lastWordMs),
             known.size() < all.size() ? "\n" + unknown : "");
   }

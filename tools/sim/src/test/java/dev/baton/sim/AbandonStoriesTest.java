@@ -147,6 +147,31 @@ class AbandonStoriesTest extends Stories {
         .contains(restart ? "how far the copy was behind is not known" : "the copy was in step");
   }
 
+  /** A snapshot brings its log up to date, and leaves the records before it to be copied. */
+  @Test
+  void aCopyThatLacksEarlierRecordsIsNotSaidToHaveAll() {
+    start(3, 3);
+    scenario.write(partition, 10);
+    drop(PeerMessage::hasHistoryRequest);
+    var crawl = new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 1, 0, true, false, List.of());
+    scenario.order("start move", (operator, done) -> operator.startMove(crawl, done));
+    scenario.runUntil("it is planned", () -> route().getCopyFirst());
+    scenario.runFor(3_000);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+
+    List<Losses.Loss> losses =
+        loseAndAbandon(OLD, NEW).stream().filter(it -> it.partition().equals("orders-0")).toList();
+
+    assertThat(losses)
+        .map(Losses.Loss::kind)
+        .containsExactly(Losses.Kind.LATEST_WRITES, Losses.Kind.HISTORY);
+    assertThat(losses.getFirst().detail()).doesNotContain("has all").contains("lacks earlier");
+    awaitRelease();
+    assertThat(scenario.inspect(Depth.QUICK).orElseThrow().getFirst().flaws())
+        .noneMatch(it -> it.contains("has all"))
+        .anyMatch(it -> it.contains("lacks earlier"));
+  }
+
   /** As in a backup that copied the journal first. The log's last chunk is still open. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})

@@ -243,6 +243,18 @@ class CreditStoriesTest extends OperatorStories {
   }
 
   @Test
+  void aStandbyThatIsDownIsNotInStep() {
+    goOutHeld();
+    write(10);
+    scenario.runFor(3_000);
+
+    realm.machine(route().getStandbys().getNodes(2)).kill();
+    scenario.runFor(10_000);
+
+    assertThat(leader().process().status().hold().keepsUp()).isFalse();
+  }
+
+  @Test
   void standbysGetSmallEntriesTogether() {
     goOutHeld();
     scenario.runFor(1_000);
