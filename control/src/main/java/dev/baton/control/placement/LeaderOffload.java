@@ -9,10 +9,11 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Shortage;
 import dev.baton.core.proto.NodeState;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
@@ -46,15 +47,18 @@ public final class LeaderOffload {
   /** So that the queue shrinks, and does not just stop growing. */
   private static final double LEAST_PART = 1.0 / 3;
 
-  /** The balancer would otherwise hand everything straight back. */
-  private static final long SPARED_MS = 60_000;
+  /** How long an heir is waited for, and the least for which the node then gets no leads. */
+  private static final long OFFER_MS = 5_000;
+
+  private static final int RELAPSE_FACTOR = 4;
+  private static final long LONGEST_SPARED_MS = 80_000;
 
   private final Host host;
   private final NodeDirectory directory;
   private final Replicas replicas;
 
-  /** The terms that were given an heir in the last part. */
-  private final List<Leadership> offered = new ArrayList<>();
+  /** The terms that have lately been given an heir, the earliest first. */
+  private final SequencedMap<Leadership, Long> offeredAtMs = new LinkedHashMap<>();
 
   private long copedAtMs;
   private long nextPartMs;
@@ -63,7 +67,8 @@ public final class LeaderOffload {
   private long sinceMs;
   private long waitThenMs;
 
-  private long sparedUntilMs;
+  private long sparedMs;
+  private long sparedUntilMs = Long.MIN_VALUE / 2;
 
   public LeaderOffload(Host host, Replicas replicas) {
     this.host = host;
@@ -90,21 +95,33 @@ public final class LeaderOffload {
       waitThenMs = waitMs;
     }
     long forMs = nowMs - copedAtMs;
-    if (nowMs >= nextPartMs) {
-      // An heir that has not caught up by now would hold up the partition's plans.
-      offered.forEach(term -> term.handOverTo(0));
-      offered.clear();
-      if (forMs >= (isBehind ? LASTING_MS : LONG_LASTING_MS)) {
-        // In each second a queue's wait grows by the part of the load that is not carried.
-        double excess = (double) (waitMs - waitThenMs) / Math.max(1, nowMs - sinceMs);
-        offer(LEAST_PART + (1 - LEAST_PART) * Math.clamp(excess, 0, 1));
-        sinceMs = nowMs;
-        waitThenMs = waitMs;
-        nextPartMs = nowMs + (isBehind ? BETWEEN_PARTS_MS : LONG_LASTING_MS);
-        sparedUntilMs = offered.isEmpty() ? sparedUntilMs : nowMs + SPARED_MS;
-      }
+    withdrawOldOffers(nowMs);
+    if (nowMs >= nextPartMs && forMs >= (isBehind ? LASTING_MS : LONG_LASTING_MS)) {
+      // In each second a queue's wait grows by the part of the load that is not carried.
+      double excess = (double) (waitMs - waitThenMs) / Math.max(1, nowMs - sinceMs);
+      offer(LEAST_PART + (1 - LEAST_PART) * Math.clamp(excess, 0, 1), waitMs);
+      sinceMs = nowMs;
+      waitThenMs = waitMs;
+      nextPartMs = nowMs + (isBehind ? BETWEEN_PARTS_MS : LONG_LASTING_MS);
     }
     announce(forMs >= LONG_LASTING_MS || nowMs < sparedUntilMs);
+  }
+
+  /** An heir that has not caught up by now would hold up the partition's plans. */
+  private void withdrawOldOffers(long nowMs) {
+    while (!offeredAtMs.isEmpty() && nowMs - offeredAtMs.firstEntry().getValue() > OFFER_MS) {
+      offeredAtMs.pollFirstEntry().getKey().handOverTo(0);
+    }
+  }
+
+  /** A node that is weak only under load looks well once it leads little, so relapses count. */
+  private void stayOverloaded(long nowMs) {
+    if (nowMs >= sparedUntilMs) {
+      boolean isRelapse = nowMs < sparedUntilMs + LONGEST_SPARED_MS;
+      sparedMs = isRelapse ? Math.min(RELAPSE_FACTOR * sparedMs, LONGEST_SPARED_MS) : OFFER_MS;
+    }
+    sparedUntilMs = nowMs + sparedMs;
+    announce(true);
   }
 
   /** Whether the node is to be given no more leads for now. */
@@ -123,9 +140,19 @@ public final class LeaderOffload {
   }
 
   /** Group shards stay, since their members would have to find them again. */
-  private void offer(double part) {
+  private void offer(double part, long waitMs) {
+    var percents = new Int2IntCounterMap(0);
+    directory.nearPeers().forEach(node -> percents.addAndGet(node, percentFor(node, waitMs)));
+    // In a storm or a cold start all are behind, and the first to recover would get everything.
+    if (2L * percents.size() < directory.nearPeers().count()) {
+      return;
+    }
+    long nowMs = host.scheduler().nowMs();
     List<Replica> led =
-        replicas.all().stream().filter(it -> it.id().isData() && it.leadership() != null).toList();
+        replicas.all().stream()
+            .filter(it -> it.id().isData() && it.leadership() != null)
+            .filter(it -> !offeredAtMs.containsKey(it.leadership()))
+            .toList();
     long load = led.stream().mapToLong(it -> Routes.weight(it.route())).sum();
     var taken = new Int2IntCounterMap(0);
     long seen = 0;
@@ -141,30 +168,31 @@ public final class LeaderOffload {
       List<Integer> members = Routes.nodes(replica.route().getLeg());
       Optional<Integer> heir =
           members.stream()
-              .filter(node -> 100L * (taken.get(node) + weight) <= load * percentFor(node))
+              .filter(node -> 100L * (taken.get(node) + weight) <= load * percents.get(node))
               .filter(node -> members.stream().noneMatch(it -> directory.isCut(node, it)))
-              .min(Comparator.comparingDouble(node -> (taken.get(node) + 1.0) / percentFor(node)));
+              .min(
+                  Comparator.comparingDouble(node -> (taken.get(node) + 1.0) / percents.get(node)));
       if (heir.isPresent()) {
         taken.addAndGet(heir.get(), weight);
         given += weight;
-        offered.add(term);
+        offeredAtMs.put(term, nowMs);
+        stayOverloaded(nowMs);
         term.handOverTo(heir.get());
       }
     }
   }
 
   /** How much of this node's leading an heir has room for. All of it is taken to fill one node. */
-  private int percentFor(int heir) {
+  private int percentFor(int heir, long ownWaitMs) {
     NodeState state = directory.nodeState(heir);
-    if (heir == host.node()
-        || state == null
+    if (state == null
         || state.getStage() != NodeState.Stage.SERVING
-        || state.getWriteWaitMs() >= LONG_WAIT_MS
+        || state.getWriteWaitMs() >= Math.max(LONG_WAIT_MS, ownWaitMs / 2)
         || !Balancer.mayTakeLeads(host, heir)) {
       return 0;
     }
     int room = Math.min(Room.of(state).least(), Room.usualOf(state).least());
-    return Math.min(room, directory.spareConnections(heir)) - Room.RESERVE;
+    return Math.max(0, Math.min(room, directory.spareConnections(heir)) - Room.RESERVE);
   }
 
   private void announce(boolean overloaded) {

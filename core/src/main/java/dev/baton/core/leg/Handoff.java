@@ -140,7 +140,7 @@ final class Handoff {
     if (!Objects.equals(wanted, next)) {
       next = wanted;
       urgent =
-          wanted != null && UrgentHandoff.isCalledFor(replica, wanted)
+          wanted != null && (isShedding() || UrgentHandoff.isCalledFor(replica, wanted))
               ? new UrgentHandoff(replica, wanted)
               : null;
       firstLapStartMs = host.scheduler().nowMs();
@@ -189,7 +189,8 @@ final class Handoff {
     // The bar drops with time, so that a slow link or disk delays a handoff but cannot prevent it.
     long nowMs = host.scheduler().nowMs();
     long creditMs = Math.min(firstLapStartMs - awaitedSinceMs, MAX_CREDIT_MS);
-    if (nowMs - lapStartMs > SHORT_LAP_MS + (creditMs + lapStartMs - firstLapStartMs) / 10) {
+    if (!isShedding()
+        && nowMs - lapStartMs > SHORT_LAP_MS + (creditMs + lapStartMs - firstLapStartMs) / 10) {
       startLap();
       if (!isLapOver(next)) {
         return Optional.empty();
@@ -299,8 +300,14 @@ final class Handoff {
     return !skipsSlow || Quorum.isReached(leg, this::finisher);
   }
 
+  /** An overloaded leader makes every lap long, and its writes wait until it has sealed. */
+  private boolean isShedding() {
+    return heir != 0 && host.directory().nodeState().getOverloaded();
+  }
+
   private boolean isSlow(Member laggard) {
-    return host.directory().isSlow(laggard.getNode())
+    return isShedding()
+        || host.directory().isSlow(laggard.getNode())
         || host.directory().usualRoom(laggard.getNode()).isLoopFull()
         || host.scheduler().nowMs() - firstLapStartMs > MINORITY_WAIT_MS;
   }
