@@ -434,18 +434,17 @@ public final class Balancer {
   }
 
   private boolean isFit(int node) {
-    return mayTakeLeads(host, node);
+    return isInGoodStanding(host, node) && !LeaderOffload.spares(host.directory(), node);
   }
 
-  static boolean mayTakeLeads(Host host, int node) {
+  static boolean isInGoodStanding(Host host, int node) {
     NodeDirectory directory = host.directory();
     return directory.participant(node, PartitionId.CATALOG) != null
         && isSettled(host, node)
         && !Placer.isJoining(directory, node)
         && !directory.isDraining(node)
         && !HealthGate.isDiskLow(directory, node)
-        && !directory.isSlow(node)
-        && !LeaderOffload.spares(directory, node);
+        && !directory.isSlow(node);
   }
 
   private static boolean isGap(int heavy, int light, int tolerancePercent) {

@@ -17,10 +17,10 @@ import java.util.SequencedMap;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
- * Hands the leads that this node cannot keep up with, and a third of the rest, to members with
- * room. A host can take half of a node's cores at any moment, and its writes wait for 3 s only a
- * few seconds later. So the node acts by itself, as in a drain, and any number of nodes may do so
- * at once. No heir is overloaded in turn, as each takes only what it has room for.
+ * Hands a part of this node's leads to members with room, each second that it cannot keep up. A
+ * host can take half of a node's cores at any moment, and its writes wait for 3 s only a few
+ * seconds later. So the node acts by itself, as in a drain, and any number of nodes may do so at
+ * once. No heir is overloaded in turn, as each takes only what it has room for.
  *
  * <p>The node then says that it is overloaded, and gets no leads back until it stops. See
  * journal/shedding-leads.md.
@@ -44,7 +44,7 @@ public final class LeaderOffload {
   /** The time for a part's handoffs, and for most of their clients to follow. */
   private static final long BETWEEN_PARTS_MS = 1_000;
 
-  /** So that the queue shrinks, and does not just stop growing. */
+  /** And at most twice that, as a stall of a second looks like the loss of all cores. */
   private static final double LEAST_PART = 1.0 / 3;
 
   /** How long an heir is waited for, and the least for which the node then gets no leads. */
@@ -99,7 +99,7 @@ public final class LeaderOffload {
     if (nowMs >= nextPartMs && forMs >= (isBehind ? LASTING_MS : LONG_LASTING_MS)) {
       // In each second a queue's wait grows by the part of the load that is not carried.
       double excess = (double) (waitMs - waitThenMs) / Math.max(1, nowMs - sinceMs);
-      offer(LEAST_PART + (1 - LEAST_PART) * Math.clamp(excess, 0, 1), waitMs);
+      offer(LEAST_PART * (1 + Math.clamp(excess, 0, 1)), waitMs);
       sinceMs = nowMs;
       waitThenMs = waitMs;
       nextPartMs = nowMs + (isBehind ? BETWEEN_PARTS_MS : LONG_LASTING_MS);
@@ -188,7 +188,7 @@ public final class LeaderOffload {
     if (state == null
         || state.getStage() != NodeState.Stage.SERVING
         || state.getWriteWaitMs() >= Math.max(LONG_WAIT_MS, ownWaitMs / 2)
-        || !Balancer.mayTakeLeads(host, heir)) {
+        || !Balancer.isInGoodStanding(host, heir)) {
       return 0;
     }
     int room = Math.min(Room.of(state).least(), Room.usualOf(state).least());
