@@ -489,6 +489,7 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   @Test
   void equallyBusyNodesThatAreOverloadedByTurnsKeepTheirLeaders() {
     start(6, 0, 60);
+    long renewed = count(Event.RENEWED);
     for (Machine machine : realm.machines()) {
       // Each has 4.5 s of long turns in every 12, and later a lull of 2 s.
       keepWorking(
@@ -500,11 +501,14 @@ class SlowNodeStoriesTest extends MaintenanceStories {
           10);
     }
     scenario.runFor(20_000);
+    // As the work began, some nodes still had room. Those leads may go back.
+    long shed = count(Event.RENEWED);
     long before = count(Event.REBALANCED);
 
     scenario.runFor(40_000);
 
-    assertThat(count(Event.REBALANCED) - before).isZero();
+    assertThat(count(Event.RENEWED)).isEqualTo(shed);
+    assertThat(count(Event.REBALANCED) - before).isLessThanOrEqualTo(shed - renewed);
   }
 
   @Test
