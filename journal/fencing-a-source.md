@@ -95,3 +95,36 @@ Read in the source of 2.8.2, 3.6.2 and 4.4.0.
 | Offsets do not expire while a group of another type has a member | `removeExpiredOffsets`, `offsetExpirationCondition` |
 | A denial outranks a grant, and one of `WRITE` leaves `DESCRIBE` | `AclAuthorizer`, `StandardAuthorizerData` |
 | Any ACL on a matching pattern ends `allow.everyone.if.no.acl.found` for that topic, whoever it names | The same |
+
+## Tests
+
+`AclFenceTest` has Kafka's own authorizer judge every ACL as it is applied, while envoys die and requests are lost. `SourceGateTest` fails a coordinator over at each step.
+They passed 3,000 and 1,500 random stories. The patches `source-group-*` in `tools/sim/mutants` each leave a rule out, and fail a test.
+
+    KAFKA_VERSION=3.6.2 scripts/test -Dbaton.adoption=true -Dit.test='ClientRunbookIT,Fronted*IT'
+
+CI runs `ClientRunbookIT` on 2.8.2, which took 96 s on four cores. In the runs below, two tests at a time shared those cores, on a busy host. Each passed, and each figure is from one run.
+
+| Test | 2.8.2 with ZooKeeper | 3.6.2 | 4.4.0 |
+|---|---|---|---|
+| Three applications are repointed in turn, cut, returned, cut and released. A direct producer holds its topic back, and is refused afterwards, as is a late member. A write's worst wait | 1.2 s | 1.6 s | 0.7 s |
+| The bench, on Baton from its start, through the same steps. Its worst wait | 0.46 s | 0.50 s | 0.48 s |
+| A leader of each side is killed after each step. The worst wait for a node, and for a broker | 0.8 s, 7.4 s | 1.7 s, 14 s | 1.6 s, 13 s |
+
+These passed on all three too: retries on either side of a cut; a batch that is delayed past the seal; a direct write without ACLs; leaving after a hold, with 1,200 denials;
+a lapse, and 200 groups without members; and topics without ACLs. KIP-848 members ran on 4.4.0.
+
+## Wrong guesses
+
+- **Waiting for the shard's log is a barrier for commits.** An entry's callback runs before the commits that waited for that entry. One was sent after the offsets had been read for Kafka, and was acknowledged.
+  The first test of G6 passed even without the rule, which is how this was found. Commits are now refused before `RETURNING` is logged.
+- **Only a group with members says `INCONSISTENT_GROUP_PROTOCOL`.** So does SyncGroup 5 without the protocol's name. No fake could have shown it.
+- **Offsets make a group.** Kafka's classes must be told of it too, or it cannot be described or have an offset deleted.
+- **A topic can be written once it is created.** A starting leader of 3.6 took a producer's later batch before its first, which failed one run before Baton had started.
+
+## What is missing
+
+- Baton cannot tell its own ACL from an equal one that the operator adds while a topic is closed, or within a minute after.
+- A topic that is created under a prefix whose grant is set aside lacks its own for a round.
+- A coordinator that is paused just before its join can leave a member that nobody knows of. It expires in 30 minutes, or is removed as the static member `baton-fence`.
+- Only Java's consumers were run through a group's cut.
