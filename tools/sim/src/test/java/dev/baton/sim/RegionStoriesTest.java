@@ -50,11 +50,11 @@ class RegionStoriesTest extends OperatorStories {
     keepWriting(100);
     start(move(LIMIT, true));
     scenario.runFor(5_000);
-    assertThat(rateTo(NEW, 5_000)).isBetween(LIMIT * 8L / 10, LIMIT * 11L / 10);
+    assertThat(rateTo(NEW, 5_000)).isBetween(LIMIT * 85L / 100, LIMIT * 11L / 10);
 
     realm.cluster(NEW).getLast().kill();
     realm.cluster(OLD).getLast().kill();
-    assertThat(rateTo(NEW, 10_000)).isBetween(LIMIT * 8L / 10, LIMIT * 11L / 10);
+    assertThat(rateTo(NEW, 10_000)).isBetween(LIMIT * 85L / 100, LIMIT * 11L / 10);
   }
 
   @Test
@@ -66,7 +66,7 @@ class RegionStoriesTest extends OperatorStories {
     sources.subList(0, 2).forEach(Machine::kill);
     scenario.runFor(4_000);
 
-    assertThat(rateTo(NEW, 5_000)).isBetween(LIMIT * 8L / 10, LIMIT * 11L / 10);
+    assertThat(rateTo(NEW, 5_000)).isBetween(LIMIT * 85L / 100, LIMIT * 11L / 10);
   }
 
   @Test
@@ -77,7 +77,7 @@ class RegionStoriesTest extends OperatorStories {
     scenario.runFor(6_000);
     long copied = copiedBytes();
 
-    assertThat(rateTo(NEW, 4_000)).isBetween(LIMIT * 8L / 10, LIMIT * 11L / 10);
+    assertThat(rateTo(NEW, 4_000)).isBetween(LIMIT * 85L / 100, LIMIT * 11L / 10);
     assertThat(copiedBytes() - copied).isLessThan(4L * LIMIT / 5);
   }
 
@@ -241,7 +241,7 @@ class RegionStoriesTest extends OperatorStories {
                   scenario.runFor(50);
                   return (int) link.queueMsTo(OLD, realm.timeline().nowMicros());
                 });
-    assertThat(queuesMs.sorted().toArray()[50]).isLessThan(30);
+    assertThat(queuesMs.sorted().toArray()[90]).isLessThan(30);
     assertThat(link.bytesTo(OLD) - sent).isGreaterThan(5 * 500_000 / 3);
   }
 
