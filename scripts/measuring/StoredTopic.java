@@ -1,14 +1,9 @@
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.Arrays;
-import java.util.HashMap;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.config.ConfigResource;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -20,11 +15,16 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
@@ -49,7 +49,8 @@ class StoredTopic {
   private static final int STORED_BYTES = 630;
 
   private static final int RETENTION_SLACK_PERCENT = 5;
-  private static final Map<String, Integer> BATCH_BYTES = Map.of("single", 0, "small", 4_000, "large", 1_000_000);
+  private static final Map<String, Integer> BATCH_BYTES =
+      Map.of("single", 0, "small", 4_000, "large", 1_000_000);
   private static final int CLIENTS = 8;
   private static final List<String> STATES = List.of("packed", "in transit", "held", "delivered");
 
@@ -99,7 +100,8 @@ class StoredTopic {
     long bytes = recordsInEach * STORED_BYTES * percent / 100;
     var change = new AlterConfigOp(new ConfigEntry("retention.bytes", "" + bytes), OpType.SET);
     var earliest = new HashMap<TopicPartition, OffsetSpec>();
-    IntStream.range(0, partitions).forEach(it -> earliest.put(new TopicPartition(TOPIC, it), OffsetSpec.earliest()));
+    IntStream.range(0, partitions)
+        .forEach(it -> earliest.put(new TopicPartition(TOPIC, it), OffsetSpec.earliest()));
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
       var topic = new ConfigResource(ConfigResource.Type.TOPIC, TOPIC);
       admin.incrementalAlterConfigs(Map.of(topic, List.of(change))).all().get();

@@ -1,6 +1,5 @@
 package dev.baton.adopt.importer;
 
-
 import dev.baton.adopt.importer.KafkaSource.Fetched;
 import dev.baton.adopt.importer.KafkaSource.Wanted;
 import dev.baton.adopt.link.Fetches;

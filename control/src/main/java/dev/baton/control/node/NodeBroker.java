@@ -1,6 +1,5 @@
 package dev.baton.control.node;
 
-
 import dev.baton.control.controller.ReassignmentAdmin;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.NodeCounter;
