@@ -12,7 +12,9 @@ Nothing bounded the partitions that were half moved, and no leader returned to a
 | A node takes leads (`LeadWindows`) | A 32nd of what it leads, counting an eighth of its share more. Down to a tenth of that as its loop or link fills | 100 ms after that, for the clients |
 | A node copies, for balance or a reassignment | 16 | The release |
 | A node is half moved | 32, or half a target's share of leads. No limit while there is room | The release |
-| A full leader, or a full majority, in a move or for balance | None, if the giver has room. One for a full follower | It has room |
+| A full leader, or a full majority, in a move or for balance | None, if the giver has room | It has room |
+
+[Weak nodes](moves-round-weak-nodes.md) have since changed four of these, and the rule for a source that is short of disk.
 
 Each priority may always have one handoff under way at a node, so none starves. A round proposes about an eighth of all partitions for each priority, and [some for each leader](bugs/some-handoffs-starved-the-rest.md), so the walks of a move or a drain do not multiply with its size.
 A drain needs no controller, and keeps a window of its own.

@@ -26,7 +26,7 @@ All must be within 3 s. The load is 60,000 messages a second, but for the first 
 | Packets at 90%: move | 34,333 a second | 3349c04c | **3.1** | 1.8 to 2.6 | 36 | 0 | 18 |
 | An upgrade by zones, disks at 70%, one with half (`SLOW_PERCENT=50`) | 81.8 MB/s | 3349c04c | **10.8** | | Not ended in 170 | 0 | 273 |
 
-What the summaries show of the misses. None was traced further.
+What the summaries show of the misses. The shared disk and the outage [have since been traced](moves-round-weak-nodes.md).
 
 - **The shared disk.** Waits were 2 to 8 s from the first storm on, and rose to 31 s after about 90 s. The slowest write was queued in its producer for source 1002. In the control the sources' protocol loops
   were already 91 to 95% busy and the host 16% idle, so CPU was short as well as the disk.

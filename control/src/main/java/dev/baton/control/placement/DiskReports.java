@@ -73,6 +73,11 @@ public final class DiskReports {
     return sizes.getOrDefault(partition.packed(), Size.EMPTY);
   }
 
+  /** The partition's bytes, or the most that there can be if no node has spoken of it. */
+  long bytesAtMost(PartitionId partition) {
+    return sizes.containsKey(partition.packed()) ? size(partition).bytes() : Long.MAX_VALUE;
+  }
+
   /** The member that waits for a former one instead of copying the history, or zero. */
   int standIn(PartitionId partition) {
     return (int) standIns.get(partition.packed());

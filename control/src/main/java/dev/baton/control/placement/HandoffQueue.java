@@ -239,7 +239,7 @@ public final class HandoffQueue {
             proposals++,
             priority,
             item,
-            sizes.size(item.id()).bytes(),
+            sizes.bytesAtMost(item.id()),
             plan.setTarget(target).build());
     Lane lane = lane(priority);
     lane.proposed++;

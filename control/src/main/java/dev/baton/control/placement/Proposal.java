@@ -8,7 +8,7 @@ import java.util.List;
  * A handoff that a planner wants, for the partition's route as the item has it.
  *
  * @param number its place among all proposals
- * @param bytes of the partition's history, as last reported
+ * @param bytes of the partition's history, at most
  * @param takers the nodes that it gives a seat
  * @param windows those in which it needs a place
  */

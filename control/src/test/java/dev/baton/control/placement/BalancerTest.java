@@ -72,6 +72,8 @@ class BalancerTest {
         items.forEach(item -> balancer.consider(item, placer));
       } while (balancer.beginNextPass(placer));
       realm.scheduler.runFor(10);
+      // As the controller does, or this queue would send its old proposals in later rounds.
+      queue.withdrawAll();
       List<PeerMessage> plans = nodes.stream().flatMap(node -> node.received.stream()).toList();
       nodes.forEach(node -> node.received.clear());
       for (PeerMessage plan : plans) {

@@ -1,6 +1,8 @@
 package dev.baton.core.history;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Room;
+import dev.baton.core.peer.Shortage;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Queues;
@@ -10,6 +12,9 @@ import java.util.function.ToIntFunction;
 public final class NodePace {
   /** A queue has to stand for a while before it counts. */
   private static final long FEEDBACK_MS = 300;
+
+  /** A full loop that keeps up has single waits of a few hundred milliseconds. */
+  private static final long LONG_WAIT_MS = 500;
 
   private final Host host;
   private final BackgroundPacer pacer;
@@ -35,7 +40,8 @@ public final class NodePace {
             : Math.max(own.getDiskPercent(), worstOnHost(NodePace::diskOfNeighbour));
     int loop =
         own.getIdle() ? worstOnHost(it -> it.getQueues().getLoopPercent()) : own.getLoopPercent();
-    pacer.onInterval(Math.max(disk, own.getLinkPercent()), FEEDBACK_MS, liveBytes);
+    int queue = Math.max(Math.max(disk, own.getLinkPercent()), worstOnHost(NodePace::waitForCores));
+    pacer.onInterval(queue, FEEDBACK_MS, liveBytes);
     pacer.onLoopInterval(loop, FEEDBACK_MS);
     NodeState state = host.directory().nodeState();
     if (state.getBackgroundYields() != pacer.hasYieldedLately()) {
@@ -63,16 +69,34 @@ public final class NodePace {
     return neighbour.getBacklogPercent() > 0 ? neighbour.getQueues().getDiskPercent() : 0;
   }
 
+  /**
+   * Stores get a core last, so they fall behind while cores are short, and then need the whole disk
+   * to catch up. Writes that wait show that seconds before any disk does.
+   */
+  private static int waitForCores(NodeState node) {
+    return Shortage.of(node, Room.Resource.LOOP)
+        ? (int) (100L * node.getWriteWaitMs() / LONG_WAIT_MS)
+        : 0;
+  }
+
   /** Of the nodes with live writes that may share this one's cores and disk. */
   private int worstOnHost(ToIntFunction<NodeState> percent) {
-    String ownHost = host.directory().selfInfo().getHost();
+    NodeInfo self = host.directory().selfInfo();
     int most = 0;
     for (NodeInfo node : host.directory().nodes()) {
       NodeState state = host.directory().nodeState(node.getId());
-      if (state != null && node.getHost().equals(ownHost) && !state.getQueues().getIdle()) {
+      if (state != null && isBeside(node, self) && !state.getQueues().getIdle()) {
         most = Math.max(most, percent.applyAsInt(state));
       }
     }
     return most;
+  }
+
+  /** The nodes of {@code baton local} name hosts of their own, but have one address. */
+  static boolean isBeside(NodeInfo one, NodeInfo other) {
+    int colon = one.getPeerAddress().lastIndexOf(':');
+    return one.getHost().equals(other.getHost())
+        || (colon > 0
+            && one.getPeerAddress().regionMatches(0, other.getPeerAddress(), 0, colon + 1));
   }
 }

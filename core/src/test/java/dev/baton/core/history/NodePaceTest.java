@@ -76,6 +76,26 @@ class NodePaceTest {
     assertThat(bytesPerSecond()).isEqualTo(FLOOR);
   }
 
+  @ParameterizedTest
+  @CsvSource({"90, true", "10, false"})
+  void andWritesOnItsHostThatWaitForCores(int loopPercent, boolean yields) {
+    var queues = Queues.newBuilder().setLoopPercent(loopPercent);
+    var state = other.host.directory().nodeState().toBuilder().setWriteWaitMs(2_000);
+    other.host.directory().setNodeState(state.setUsualQueues(queues));
+    publish(other, queues);
+
+    assertThat(bytesPerSecond() == FLOOR).isEqualTo(yields);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"127.0.0.1:9193, true", "127.0.0.11:9193, false"})
+  void nodesWithOneAddressShareAHost(String address, boolean shares) {
+    var first = Samples.node(1, "a").setPeerAddress("127.0.0.1:9192").build();
+    var second = Samples.node(2, "a").setPeerAddress(address).build();
+
+    assertThat(NodePace.isBeside(first, second)).isEqualTo(shares);
+  }
+
   private void publish(TestNode at, Queues.Builder queues) {
     at.host.directory().setNodeState(at.host.directory().nodeState().toBuilder().setQueues(queues));
     realm.settle();

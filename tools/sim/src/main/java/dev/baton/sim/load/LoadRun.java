@@ -104,7 +104,7 @@ final class LoadRun {
     checks.witnessesOfRecords().forEach(realm::removeWitness);
     realm.addWitness(watch);
     if (options.oneDisk || options.oneCpu) {
-      realm.machines().forEach(it -> it.moveToHost("shared"));
+      realm.prepareMachines(it -> it.moveToHost("shared"));
     }
     realm.speakKafka();
     realm.setStripes(0);

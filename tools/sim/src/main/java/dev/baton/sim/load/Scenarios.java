@@ -26,6 +26,7 @@ final class Scenarios {
     ALL.put(
         "shared-disk",
         "--rate 150000 --history 3000 --storm 3 --one-disk --disk 920 --journal-weight 4");
+    ALL.put("one-machine", ALL.get("shared-disk") + " --journal-weight 1 --one-cpu --cores 15");
     ALL.put("disk-90", RATIONED + "--disk 54");
     ALL.put("cpu-90", RATIONED + "--cores 1");
     ALL.put("packets-90", RATIONED + "--packets 20000");
