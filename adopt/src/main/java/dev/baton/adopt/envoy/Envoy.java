@@ -164,7 +164,7 @@ public final class Envoy {
     Move move = adopter.move();
     boolean isCutting = isTaking(move) && move.getState() == Move.State.RUNNING && !isRetired();
     waits.ask(isCutting ? kafka.view().liveBrokers() : List.of());
-    broker.noteWriteDelays(new WriteDelays(waits.commonMs(), 0));
+    broker.noteWriteDelays(new WriteDelays(waits.commonMs(), 0, 0));
   }
 
   private void probe(KafkaLink link, Node to, Consumer<Boolean> done) {

@@ -24,14 +24,14 @@ final class WriteWaits {
 
   private final Host host;
   private final LongSupplier takeLongestWriteMs;
-  private final LongConsumer freshWaits;
+  private final LongConsumer meanWaits;
   private final List<Sample> samples = new ArrayList<>();
   private WriteDelays noted = WriteDelays.NONE;
 
-  WriteWaits(Host host, LongSupplier takeLongestWriteMs, LongConsumer freshWaits) {
+  WriteWaits(Host host, LongSupplier takeLongestWriteMs, LongConsumer meanWaits) {
     this.host = host;
     this.takeLongestWriteMs = takeLongestWriteMs;
-    this.freshWaits = freshWaits;
+    this.meanWaits = meanWaits;
   }
 
   /** Takes what the Kafka port has seen. */
@@ -43,12 +43,12 @@ final class WriteWaits {
     host.scheduler().after(INTERVAL_MS, this::start);
     NodeState nodeState = host.directory().nodeState();
     // A request has waited for the loop before it is timed.
-    note(new WriteDelays(takeLongestWriteMs.getAsLong() + nodeState.getLagMs(), 0));
+    note(new WriteDelays(takeLongestWriteMs.getAsLong() + nodeState.getLagMs(), 0, 0));
     long nowMs = host.scheduler().nowMs();
     samples.removeIf(it -> it.keptUntilMs() <= nowMs);
     samples.add(
         new Sample(noted, nowMs + Math.clamp(2 * noted.waitMs(), MIN_KEPT_MS, MAX_KEPT_MS)));
-    long freshMs = noted.waitMs();
+    long meanMs = noted.meanWaitMs();
     noted = WriteDelays.NONE;
     WriteDelays worst = samples.stream().map(Sample::delays).reduce(WriteDelays::max).orElseThrow();
     int waitMs = Math.clamp(worst.waitMs(), 0, Integer.MAX_VALUE);
@@ -58,6 +58,6 @@ final class WriteWaits {
           .setNodeState(nodeState.toBuilder().setWriteWaitMs(waitMs).setRecordAgeMs(ageMs));
     }
     host.observer().measured(host.directory().nodeState());
-    freshWaits.accept(freshMs);
+    meanWaits.accept(meanMs);
   }
 }

@@ -9,9 +9,12 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Shortage;
 import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Route;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import org.agrona.collections.Int2IntCounterMap;
@@ -26,8 +29,8 @@ import org.agrona.collections.Int2IntCounterMap;
  * journal/shedding-leads.md.
  */
 public final class LeaderOffload {
-  /** A full loop that keeps up has single waits of a few hundred milliseconds. */
-  private static final int LONG_WAIT_MS = 500;
+  /** A node that keeps up has single waits this long, but half of it at most as its mean. */
+  private static final int LONG_WAIT_MS = 300;
 
   /** A request needs several turns of so late a loop, even if none is being timed. */
   private static final int LONG_LAG_MS = 75;
@@ -46,6 +49,9 @@ public final class LeaderOffload {
 
   /** And at most twice that, as a stall of a second looks like the loss of all cores. */
   private static final double LEAST_PART = 1.0 / 3;
+
+  /** An heir leads at most so many times its even share. */
+  private static final double MOST_SHARES = 1.75;
 
   /** How long an heir is waited for, and the least for which the node then gets no leads. */
   private static final long OFFER_MS = 5_000;
@@ -77,7 +83,7 @@ public final class LeaderOffload {
     this.copedAtMs = host.scheduler().nowMs();
   }
 
-  /** Takes the longest wait of a write since the last call, several times a second. */
+  /** Takes the mean wait of writes since the last call, several times a second. */
   public void onWait(long waitMs) {
     long nowMs = host.scheduler().nowMs();
     NodeState state = directory.nodeState();
@@ -155,6 +161,7 @@ public final class LeaderOffload {
             .toList();
     long load = led.stream().mapToLong(it -> Routes.weight(it.route())).sum();
     var taken = new Int2IntCounterMap(0);
+    Map<Integer, Double> allowed = allowances();
     long seen = 0;
     long given = 0;
     for (Replica replica : led) {
@@ -169,6 +176,7 @@ public final class LeaderOffload {
       Optional<Integer> heir =
           members.stream()
               .filter(node -> 100L * (taken.get(node) + weight) <= load * percents.get(node))
+              .filter(node -> taken.get(node) + weight <= allowed.getOrDefault(node, 0.0))
               .filter(node -> members.stream().noneMatch(it -> directory.isCut(node, it)))
               .min(
                   Comparator.comparingDouble(node -> (taken.get(node) + 1.0) / percents.get(node)));
@@ -182,12 +190,32 @@ public final class LeaderOffload {
     }
   }
 
+  /**
+   * How much more each peer may lead of the partitions that it shares with this node. A full
+   * network queues where no node sees it, so one that says it has room may have none.
+   */
+  private Map<Integer, Double> allowances() {
+    var allowed = new HashMap<Integer, Double>();
+    for (Replica replica : replicas.all()) {
+      Route route = replica.route();
+      List<Integer> members = Routes.nodes(route.getLeg());
+      if (members.contains(host.node())) {
+        double weight = Routes.weight(route);
+        members.forEach(
+            it -> allowed.merge(it, MOST_SHARES * weight / members.size(), Double::sum));
+        allowed.merge(route.getLeader(), -weight, Double::sum);
+      }
+    }
+    return allowed;
+  }
+
   /** How much of this node's leading an heir has room for. All of it is taken to fill one node. */
   private int percentFor(int heir, long ownWaitMs) {
     NodeState state = directory.nodeState(heir);
+    // That is the heir's longest wait, which is several times its mean.
     if (state == null
         || state.getStage() != NodeState.Stage.SERVING
-        || state.getWriteWaitMs() >= Math.max(LONG_WAIT_MS, ownWaitMs / 2)
+        || state.getWriteWaitMs() >= 2 * Math.max(LONG_WAIT_MS, ownWaitMs)
         || !Balancer.isInGoodStanding(host, heir)) {
       return 0;
     }

@@ -16,12 +16,17 @@ final class WriteTimer {
   /** No stock producer keeps a record for longer, so an older one was stamped by its author. */
   private static final long MAX_RECORD_AGE_MS = 300_000;
 
+  private static final long ONE_ANSWER = 1L << 40;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Scheduler scheduler;
   private final List<WaitingWrites> waiting = new ArrayList<>();
   private final AtomicLong longestWaitMs = new AtomicLong();
   private final AtomicLong recordAgeMs = new AtomicLong();
+
+  /** The number of answers times {@link #ONE_ANSWER}, plus their waits, to be taken as one. */
+  private final AtomicLong answered = new AtomicLong();
+
   private volatile long nextLookMs = NEVER;
   private boolean hasHadWrites;
 
@@ -38,7 +43,10 @@ final class WriteTimer {
    */
   WriteDelays take() {
     long lateMs = scheduler.nowMs() - Math.min(nextLookMs, scheduler.nowMs());
-    return new WriteDelays(Math.max(longestWaitMs.getAndSet(0), lateMs), recordAgeMs.getAndSet(0));
+    long longestMs = Math.max(longestWaitMs.getAndSet(0), lateMs);
+    long both = answered.getAndSet(0);
+    long meanMs = both < ONE_ANSWER ? lateMs : both % ONE_ANSWER / (both / ONE_ANSWER);
+    return new WriteDelays(longestMs, meanMs, recordAgeMs.getAndSet(0));
   }
 
   long nowMs() {
@@ -67,6 +75,7 @@ final class WriteTimer {
   void onAnswered(long sinceMs, long timestamp) {
     long nowMs = scheduler.nowMs();
     raise(longestWaitMs, nowMs - sinceMs);
+    answered.addAndGet(ONE_ANSWER + nowMs - sinceMs);
     if (timestamp > nowMs + wallClockLeadMs - MAX_RECORD_AGE_MS) {
       raise(recordAgeMs, nowMs + wallClockLeadMs - timestamp);
     }
