@@ -85,7 +85,7 @@ final class LinkedAcls implements AclFence.Sides {
                 hasPassword
                     ? JaasContext.loadClientContext(config.values()).configurationEntries().stream()
                         .findFirst()
-                        .map(it -> it.getOptions().get("username"))
+                        .flatMap(it -> Optional.ofNullable(it.getOptions().get("username")))
                         .map(it -> "User:" + it)
                     : Optional.empty())
         .filter(it -> it.startsWith("User:") && !it.equals(OriginalAcls.EVERYONE));
