@@ -13,7 +13,6 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
@@ -115,7 +114,6 @@ public final class KafkaPoll {
     Node present = informant;
     List<Node> others = brokers.stream().filter(it -> !it.equals(present)).toList();
     List<Node> rest = present == null ? bootstrap : List.of(present);
-    var _ = lookUps.anyAnswers(Stream.concat(brokers.stream(), rest.stream()).toList());
     var whoLives = new MetadataRequest.Builder(List.of(), false);
     brokers =
         ofThisCluster(
@@ -189,7 +187,6 @@ public final class KafkaPoll {
       return new Absences(Set.of(), Set.of());
     }
     var request = new MetadataRequest.Builder(List.copyOf(Set.copyOf(missing.values())), false);
-    var _ = lookUps.anyAnswers(brokers);
     var hidden = new HashSet<String>();
     for (Node broker : brokers) {
       var found = new HashMap<String, MetadataResponseTopic>();

@@ -36,10 +36,8 @@ final class LookUps {
     this.link = link;
   }
 
-  /** It also probes the silent ones, so that a later call finds them back. */
   boolean anyAnswers(List<Node> brokers) {
-    brokers.stream().filter(it -> silent.contains(it.id())).forEach(this::probe);
-    return brokers.stream().anyMatch(it -> !silent.contains(it.id()));
+    return !answering(brokers).isEmpty();
   }
 
   /** It also probes them all, for a later call. */
@@ -58,6 +56,12 @@ final class LookUps {
     return askInTurn(brokers, it -> send(it, request));
   }
 
+  /** Whoever passes over a silent broker probes it, so that a later call finds it back. */
+  private List<Node> answering(List<Node> brokers) {
+    brokers.stream().filter(it -> silent.contains(it.id())).forEach(this::probe);
+    return brokers.stream().filter(it -> !silent.contains(it.id())).toList();
+  }
+
   private void probe(Node broker) {
     if (probed.add(broker.id())) {
       var _ = ping(broker).whenComplete((_, _) -> probed.remove(broker.id()));
@@ -70,7 +74,7 @@ final class LookUps {
 
   private <T> CompletableFuture<T> askInTurn(
       List<Node> brokers, Function<Node, CompletableFuture<T>> question) {
-    List<Node> left = brokers.stream().filter(it -> !silent.contains(it.id())).toList();
+    List<Node> left = answering(brokers);
     if (left.isEmpty()) {
       return noBroker();
     }

@@ -79,6 +79,25 @@ class LookUpsTest {
   }
 
   @Test
+  void askingAloneFindsSilentBrokersAgain() throws Exception {
+    var lost = ask();
+    for (var _ : BROKERS) {
+      sent.take().completeExceptionally(new DisconnectException());
+    }
+    assertThat(lost.handle((_, failure) -> failure).get()).isNotNull();
+
+    assertThat(ask()).isCompletedExceptionally();
+    assertThat(sent).hasSameSizeAs(BROKERS);
+    for (var _ : BROKERS) {
+      sent.take().complete(ANSWER);
+    }
+
+    var answer = ask();
+    sent.take().complete(ANSWER);
+    assertThat(answer.get()).isSameAs(ANSWER);
+  }
+
+  @Test
   void aRequestThatKafkaCannotTakeSilencesNoBroker() throws Exception {
     var _ = ask();
     for (var _ : BROKERS) {
