@@ -47,7 +47,7 @@ public final class AdminListener {
 
   /** The port stays open until the loop ends. */
   public ChannelFuture bind(InetSocketAddress address, Consumer<Throwable> fatal) {
-    return Sockets.listen(loop, address, this::accept, fatal);
+    return Sockets.listen(loop, loop, address, this::accept, fatal);
   }
 
   private void accept(SocketChannel channel) {

@@ -91,7 +91,8 @@ public final class Sockets {
   }
 
   public static ChannelFuture listen(
-      EventLoopGroup loops,
+      EventLoopGroup accepting,
+      EventLoopGroup serving,
       InetSocketAddress address,
       Consumer<SocketChannel> accept,
       Consumer<Throwable> fatal) {
@@ -102,12 +103,13 @@ public final class Sockets {
             accept.accept(channel);
           }
         };
-    return listener(loops, fatal).childHandler(initializer).bind(address);
+    return listener(accepting, serving, fatal).childHandler(initializer).bind(address);
   }
 
   /** Its connections probe a silent sender, so that those abandoned during a cut are closed. */
-  private static ServerBootstrap listener(EventLoopGroup loops, Consumer<Throwable> fatal) {
-    return server(loops, loops, fatal)
+  private static ServerBootstrap listener(
+      EventLoopGroup accepting, EventLoopGroup serving, Consumer<Throwable> fatal) {
+    return server(accepting, serving, fatal)
         .childOption(ChannelOption.TCP_NODELAY, true)
         .childOption(ChannelOption.SO_KEEPALIVE, true)
         .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)

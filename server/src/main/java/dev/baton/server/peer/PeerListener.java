@@ -75,9 +75,13 @@ public final class PeerListener {
     this.closes = closes;
   }
 
-  /** The port stays open until its loop ends. */
+  /**
+   * The protocol loop accepts, and the port stays open until that ends. A peer takes a finished
+   * handshake to show that the loop runs, and would else replace its connection to a stalled one
+   * again and again, each time with a close that looks like a crash and a new {@link Inbox}.
+   */
   public ChannelFuture bind(InetSocketAddress address) {
-    return Sockets.listen(sockets, address, this::accept, loop::fail);
+    return Sockets.listen(loop, sockets, address, this::accept, loop::fail);
   }
 
   private void accept(SocketChannel channel) {

@@ -34,7 +34,7 @@ public final class PeerNetwork implements Network {
   private static final long MISTAKE_BACKOFF_MS = 1_000;
 
   /** A connection whose node does not hear this one is replaced in two steps of this length. */
-  private static final long UNHEARD_STEP_MS = 2_000;
+  static final long UNHEARD_STEP_MS = 2_000;
 
   private final ProtocolLoop loop;
   private final Dialer dialer;

@@ -92,7 +92,7 @@ class SocketsTest {
   }
 
   private Channel listen() throws InterruptedException {
-    return Sockets.listen(loop, Loopback.at(0), this::accept, fatal::add).sync().channel();
+    return Sockets.listen(loop, loop, Loopback.at(0), this::accept, fatal::add).sync().channel();
   }
 
   private void accept(Channel client) {

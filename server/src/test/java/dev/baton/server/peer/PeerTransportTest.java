@@ -150,6 +150,35 @@ class PeerTransportTest {
   }
 
   @Test
+  void aListenerWhoseProtocolLoopStandsStillTakesNoNewConnection() throws Exception {
+    var listenerLoop = newLoop();
+    int port = listen(listenerLoop, 0, received::add);
+    var sender = new Sender(Optional.empty());
+    Envelope greeting =
+        FROM_ANN.toBuilder().setToIncarnation(22).setHello(NodeInfo.getDefaultInstance()).build();
+    sender.send(port, FROM_ANN);
+    next(received);
+    var thaw = new CompletableFuture<Void>();
+    listenerLoop.execute(thaw::join);
+
+    // Two such steps would replace a connection that leads nowhere.
+    try {
+      for (int step = 0; step < 3; step++) {
+        Thread.sleep(step == 0 ? 0 : PeerNetwork.UNHEARD_STEP_MS + 100);
+        sender.send(port, greeting);
+      }
+      Thread.sleep(200);
+    } finally {
+      thaw.complete(null);
+    }
+
+    for (int step = 0; step < 3; step++) {
+      assertThat(next(received)).isEqualTo(greeting);
+    }
+    assertThat(lost).isEmpty();
+  }
+
+  @Test
   void onlyTheNewestConnectionOfAMemberCountsAsLost() throws InterruptedException {
     int port = listen(newLoop(), 0, received::add);
     var older = new Sender(Optional.empty());
