@@ -19,6 +19,7 @@ import dev.baton.sim.client.NodeAdmin;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Trace;
@@ -77,6 +78,33 @@ final class Recovery {
     demand("status is clean", this::problem);
   }
 
+  /** Whether every partition is renewed and released by now. No time passes. */
+  boolean isComplete() {
+    List<Incarnation> servers = realm.serving();
+    return !servers.isEmpty() && servers.stream().allMatch(this::hasOnlySettledRoutes);
+  }
+
+  private boolean hasOnlySettledRoutes(Incarnation server) {
+    List<PartitionId> partitions = partitionsKnownTo(server);
+    Stream.of(Layout.OLD, Layout.NEW)
+        .filter(cluster -> !realm.cluster(cluster).isEmpty() && !realm.isRetired(cluster))
+        .forEach(cluster -> partitions.add(PartitionId.control(cluster)));
+    return partitions.stream()
+        .map(server.broker()::route)
+        .allMatch(route -> route != null && isSettled(route));
+  }
+
+  /** The clients leave out a topic that someone has tried in vain to delete, but it has seats. */
+  private static List<PartitionId> partitionsKnownTo(Incarnation server) {
+    List<PartitionId> partitions = internalPartitions();
+    for (Topic topic : server.broker().catalog().topics()) {
+      for (int index = 0; index < topic.getFirstLegsCount(); index++) {
+        partitions.add(new PartitionId(topic.getNumber(), index));
+      }
+    }
+    return partitions;
+  }
+
   /** Nodes that are leaving must get to the end of it, and those that are drained come back. */
   private void demandThatMaintenanceEnds() {
     var admin = new NodeAdmin(clients);
@@ -112,14 +140,8 @@ final class Recovery {
             .filter(node -> node.duty().equals("leaving"))
             .map(RealmStatus.NodeStatus::id)
             .toList();
-    // The clients leave out a topic that someone has tried in vain to delete, but it has seats.
-    List<PartitionId> partitions = internalPartitions();
+    List<PartitionId> partitions = partitionsKnownTo(server);
     partitions.add(PartitionId.control(cluster.name()));
-    for (Topic topic : server.broker().catalog().topics()) {
-      for (int index = 0; index < topic.getFirstLegsCount(); index++) {
-        partitions.add(new PartitionId(topic.getNumber(), index));
-      }
-    }
     return partitions.stream()
         .anyMatch(
             partition -> {

@@ -239,6 +239,7 @@ public final class Simulation {
       workload.stop();
       committers.addAll(workload.committers());
       new Recovery(scenario).demand(workload.producers(), committers);
+      bound.onRecovered();
     }
     if (soak != null) {
       soak.comeBack();

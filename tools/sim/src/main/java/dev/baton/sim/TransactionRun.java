@@ -64,6 +64,9 @@ final class TransactionRun {
         dice.pick(realm.machines()).skewWallClock(dice.spread(1_000, 3_600_000));
       }
       scenario.runFor(dice.between(1, 2_000));
+      if (new Recovery(scenario).isComplete()) {
+        bound.onRecovered();
+      }
     }
     kafka.clients().setMishapChance(0);
     operators.stop();

@@ -31,9 +31,16 @@ public final class FaultBound {
     this.beyond = beyond;
   }
 
-  /** Only while every partition is renewed and released. */
-  void chooseVictims() {
+  /** Call this only while every partition is renewed and released. */
+  public void onRecovered() {
     victims.clear();
+  }
+
+  void chooseVictims() {
+    if (!victims.isEmpty()) {
+      realm.trace().count("run: a storm comes before the last one's repairs end");
+      return;
+    }
     for (String name : List.of(Layout.OLD, Layout.NEW)) {
       List<Machine> cluster = realm.cluster(name);
       if (cluster.size() >= SMALLEST_CLUSTER_WITH_A_MINORITY) {
