@@ -509,6 +509,10 @@ class SlowNodeStoriesTest extends MaintenanceStories {
 
     assertThat(count(Event.RENEWED)).isEqualTo(shed);
     assertThat(count(Event.REBALANCED) - before).isLessThanOrEqualTo(shed - renewed);
+    assertThat(shed - renewed).isLessThanOrEqualTo(60 / 6);
+    long settled = count(Event.RENEWED) + count(Event.REBALANCED);
+    scenario.runFor(40_000);
+    assertThat(count(Event.RENEWED) + count(Event.REBALANCED)).isEqualTo(settled);
   }
 
   @Test
