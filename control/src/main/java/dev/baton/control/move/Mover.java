@@ -208,6 +208,7 @@ public final class Mover {
       return;
     }
     Balancer.spareColdAndFull(host, placer);
+    reservations.setSpareHeap(new TargetHeap(host.directory(), move, counts).spareShare());
     reservations.renew(placer, left.waiting.partitions());
     queue.setGate(Priority.MOVE, left);
     left.stride = Math.ceilDiv(left.waiting.size(), MAX_UNPLACED_IN_A_ROUND);

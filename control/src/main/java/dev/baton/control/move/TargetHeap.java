@@ -67,23 +67,49 @@ public final class TargetHeap {
 
   public Optional<Closure> shortage() {
     var shares = new TargetShares(targets);
-    long counted = sources.stream().mapToLong(HeapCount::getUnsentReplicaBytes).sum();
-    // A node that gave no count is taken to lead as much as the others.
-    long bytes = counted + counted * silentSources / Math.max(1, sources.size());
+    long bytes = unsentBytes();
     return targets.stream()
         .filter(this::hasCounted)
         .flatMap(node -> shortage(node, shares.of(node, bytes)).stream())
         .findFirst();
   }
 
+  /**
+   * The part of its even share that any target could take on top of that without closing the gate.
+   * It is the same however unevenly the seats have been given so far.
+   */
+  double spareShare() {
+    List<NodeInfo> counted = targets.stream().filter(this::hasCounted).toList();
+    double meanBytes =
+        counted.stream().mapToLong(it -> countOf(it).getStateBytes()).average().orElse(0);
+    long allBytes = Math.round(meanBytes * targets.size()) + unsentBytes();
+    var shares = new TargetShares(targets);
+    return counted.stream()
+        .mapToDouble(node -> roomBytes(node) / Math.max(1, shares.of(node, allBytes)) - 1)
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  private long unsentBytes() {
+    long counted = sources.stream().mapToLong(HeapCount::getUnsentReplicaBytes).sum();
+    // A node that gave no count is taken to lead as much as the others.
+    return counted + counted * silentSources / Math.max(1, sources.size());
+  }
+
+  private double roomBytes(NodeInfo node) {
+    long heapBytes = countOf(node).getHeapBytes();
+    boolean isEqual =
+        targets.size() >= sources.size() + silentSources
+            && sources.stream().allMatch(it -> it.getHeapBytes() <= heapBytes);
+    return heapBytes * (isEqual ? STATE_SHARE_OF_AN_EQUAL : STATE_SHARE);
+  }
+
   private Optional<Closure> shortage(NodeInfo node, long shareBytes) {
     long heapBytes = countOf(node).getHeapBytes();
-    boolean isEqual = targets.size() >= sources.size() + silentSources;
     for (HeapCount source : sources) {
       if (source.getHeapBytes() <= heapBytes) {
         continue;
       }
-      isEqual = false;
       if (source.getLargestScheduled() > BatchLimit.of(heapBytes)) {
         return closed(
             "%s has a scheduled message of %d bytes or more, and the heap of node %d is too small for more than %d"
@@ -115,7 +141,7 @@ public final class TargetHeap {
       }
     }
     long bytes = countOf(node).getStateBytes() + shareBytes;
-    double roomBytes = heapBytes * (isEqual ? STATE_SHARE_OF_AN_EQUAL : STATE_SHARE);
+    double roomBytes = roomBytes(node);
     return shareBytes > 0 && bytes > roomBytes
         ? closed(need("its partitions", bytes, node, roomBytes), "add nodes")
         : Optional.empty();

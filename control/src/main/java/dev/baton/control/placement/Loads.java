@@ -83,6 +83,11 @@ final class Loads {
     return meanSeats;
   }
 
+  /** The same without the seats that a move has yet to bring. */
+  double meanSeatsSoFar() {
+    return nodes.stream().mapToInt(node -> seats.get(node.getId())).average().orElse(0);
+  }
+
   /** What a node will hold on average, or what is negligible if that is more. */
   double meanBytes() {
     measure();

@@ -27,11 +27,20 @@ public final class Reservations {
   /** How far above the mean a node's seats may go, to spare one that copies may have filled. */
   private static final double MAX_EXCESS = 0.1;
 
+  /** Of a heap's spare room. The rest is for partitions whose state is above the mean. */
+  private static final double HEAP_FOR_EXCESS = 0.5;
+
   private final NodeDirectory directory;
+  private double spareHeap = Double.POSITIVE_INFINITY;
   private Map<PartitionId, List<Integer>> seats = new HashMap<>();
 
   public Reservations(NodeDirectory directory) {
     this.directory = directory;
+  }
+
+  /** Takes the part of its even share of the state for which each node's heap has further room. */
+  public void setSpareHeap(double share) {
+    spareHeap = share;
   }
 
   /** Enters them in a round's placer, given the partitions that the move has yet to plan. */
@@ -77,6 +86,9 @@ public final class Reservations {
         chosen.stream().anyMatch(this::isLoopFull)
             ? Double.POSITIVE_INFINITY
             : (1 + MAX_EXCESS) * placer.loads().meanSeats();
+    // The move's gate counts on even shares of the rest, and no seat is evened out while it waits.
+    double fitsHeap =
+        placer.loads().meanSeatsSoFar() + HEAP_FOR_EXCESS * spareHeap * placer.loads().meanSeats();
     List<Integer> others =
         placer.choose(
             chosen.size(),
@@ -84,7 +96,8 @@ public final class Reservations {
             List.of(),
             node ->
                 !Windows.isFull(directory, node)
-                    && (chosen.contains(node) || placer.seats(node) + 1 <= maxSeats)
+                    && (chosen.contains(node)
+                        || placer.seats(node) + 1 <= Math.min(maxSeats, fitsHeap))
                     && isFit(node, item, placer));
     return others.size() < chosen.size() || placer.spread().isCrowded(others) ? chosen : others;
   }

@@ -202,15 +202,6 @@ class SmallTargetStoriesTest extends OperatorStories {
         message -> message.toBuilder().clearKind().build());
   }
 
-  private void shrinkTarget(long heapBytes) {
-    realm.limitHeap(heapBytes);
-    for (Machine machine : realm.cluster(NEW)) {
-      machine.kill();
-      machine.start();
-      scenario.runFor(5_000);
-    }
-  }
-
   private static MoveRequest moveOf(String... topics) {
     return new MoveRequest(OLD, NEW, List.of(topics), 0, 0);
   }

@@ -246,6 +246,15 @@ abstract class Stories {
     return scenario.readAll(partition, member::process);
   }
 
+  void shrinkTarget(long heapBytes) {
+    realm.limitHeap(heapBytes);
+    for (Machine machine : realm.cluster(NEW)) {
+      machine.kill();
+      machine.start();
+      scenario.runFor(5_000);
+    }
+  }
+
   void limitRetention(TopicSetting setting, long limit) {
     Topic topic = leader().process().broker().catalog().topic(partition.topic());
     var admin = new TopicAdmin(scenario.clients());

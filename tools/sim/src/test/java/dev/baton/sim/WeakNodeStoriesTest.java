@@ -33,6 +33,19 @@ class WeakNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void theyTakeOnlyAsManyAsTheirHeapsHaveRoomFor() {
+    start(Layout.wide(3, 6), 240);
+    shrinkTarget(1_800_000);
+    Machine weak = fillLoop(realm.cluster(NEW).getLast());
+
+    var paced = new MoveRequest(OLD, NEW, List.of(), 15, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(paced, done));
+    scenario.runUntil("all have moved", () -> count(MOVED) == 240);
+
+    assertThat(seatsOf(weak)).isLessThan(seatsOf(realm.cluster(NEW).getFirst()));
+  }
+
+  @Test
   void noHandoffWaitsForAFullFollower() {
     start(3, 3, 120);
     Machine weak = fillLoop(realm.cluster(NEW).getLast());
