@@ -15,7 +15,7 @@ Two mechanisms should have relieved them, and neither did.
 | When | Its loop or link is short, and writes have waited over 0.5 s for 0.5 s. Or its store or port has pushed back for 3 s |
 | How many | A queue's wait grows each second by the part of the load that is not carried. That part goes, and a third of the rest. Then again each second |
 | To whom | Members whose own writes are prompt, each up to what it has spare beyond its reserve. So an overload of all nodes moves nothing |
-| For how long | It says that it is overloaded for a minute. Then the balancer gives leads back, until its loop is full |
+| For how long | It says that it is overloaded for 5 s, which each relapse makes four times as long, up to 80 s. Then the balancer gives leads back, until its loop is full |
 
 ## Figures
 
