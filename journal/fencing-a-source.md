@@ -27,6 +27,7 @@ All else is a pure function of that record and Kafka's ACLs (`AclChanges`), so a
 | W5. Each round that changes Kafka first raises the record's version, if that is still the one it read | A deposed envoy closes what its successor has opened |
 | W6. An entry outlives its ACL by a minute | A late request or an old listing shows a denial that the record no longer explains |
 | W7. A grant that was set aside counts only while its `DESCRIBE` stand-in exists | The operator cannot revoke it, and it comes back on leaving |
+| W8. An ACL that a client creates or deletes through Baton is struck from the record | Kafka changes nothing, so a denial that equals the fence's does not bind, and a grant that was set aside is not revoked |
 
 Crash stories, for a grant to `User:*`:
 
@@ -124,7 +125,7 @@ a lapse, and 200 groups without members; and topics without ACLs. KIP-848 member
 
 ## What is missing
 
-- Baton cannot tell its own ACL from an equal one that the operator adds while a topic is closed, or within a minute after.
+- Baton cannot tell its own ACL from an equal one that the operator adds directly on Kafka while a topic is closed, or within a minute after. Kafka keeps a set, and a denial for one user and topic has only one form.
 - A topic that is created under a prefix whose grant is set aside lacks its own for a round.
 - A coordinator that is paused just before its join can leave a member that nobody knows of. It expires in 30 minutes, or is removed as the static member `baton-fence`.
 - Only Java's consumers were run through a group's cut.

@@ -16,6 +16,7 @@ So the code that compares Kafka with the catalog, objects to configs and holds u
 | A poll takes its offset from the catalog's, and copying it raises that past all polls that began before | A new envoy's older poll undoes a revocation |
 | A topic is gone only if every listed broker, asked by name, knows none or one with another id | A lost right to describe it deletes it |
 | Kafka's word deletes a topic only once every partition has logged `Discard`, which a cut one refuses | An operator who tidies up Kafka after the cut deletes the only copy. A deletion through Baton takes both |
+| Kafka's configs never make a cut topic keep less (`KeptRetention`). A change through Baton is made on both sides | An operator who frees Kafka's disks after the cut empties Baton too |
 | Before Kafka 3.1, Metadata on the same connection confirms the id after each fetch that has records | A fetch by name appends a later topic's records to the copy |
 | Baton's port closes the connections of its own clients of Kafka | With Kafka's name pointed at Baton, a node cuts at the end of its own copy, and writes back to itself |
 | A topic takes for its own what it inherits from a broker's config that is not shown | It expires after Baton's seven days |

@@ -7,5 +7,6 @@
 **Cause.** `LookUps` passes over a broker that has failed to answer. Only its methods for the status probed such a broker, and nobody called those on the fences' own instance.
 
 **Fix.** Whoever passes over a silent broker probes it, so no caller has to know.
+The poll had a like fault: while it had an informant it never fell back on the file's addresses, so it lost a Kafka whose brokers had all moved.
 
-**Test.** `LookUpsTest.askingAloneFindsSilentBrokersAgain`.
+**Tests.** `LookUpsTest.askingAloneFindsSilentBrokersAgain`, `KafkaPollTest.brokersThatAllHaveNewAddressesAreFoundThroughTheFile`.

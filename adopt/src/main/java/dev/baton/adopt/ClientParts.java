@@ -2,6 +2,7 @@ package dev.baton.adopt;
 
 import dev.baton.adopt.envoy.ClientEnvoy;
 import dev.baton.adopt.envoy.Outlook;
+import dev.baton.adopt.envoy.RetentionChanges;
 import dev.baton.adopt.envoy.TopicDeletions;
 import dev.baton.adopt.fence.Fences;
 import dev.baton.adopt.importer.ClientSource;
@@ -18,8 +19,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.CreateAclsRequestData;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /** What a node runs to be a client of Kafka. */
@@ -29,6 +35,7 @@ final class ClientParts implements Parts {
   private final KafkaRelay relay;
   private final Outlook outlook;
   private final TopicDeletions deletions;
+  private final RetentionChanges retention;
 
   private final Fences fences;
   private final ClientEnvoy envoy;
@@ -49,6 +56,7 @@ final class ClientParts implements Parts {
     adopter.attach(outlook);
     adopter.attach(new ClientSource(broker, kafka, loop));
     deletions = new TopicDeletions(broker, adopter, kafka, loop);
+    retention = new RetentionChanges(broker, adopter, kafka, loop);
     fences = new Fences(broker, adopter, kafka, loop);
     envoy = new ClientEnvoy(broker, adopter, kafka, outlook, fences.writers(), fences.groups());
     envoy.start();
@@ -91,9 +99,15 @@ final class ClientParts implements Parts {
     if (unfit.isPresent()) {
       return CompletableFuture.failedFuture(new KafkaException(unfit.get()));
     }
-    return request instanceof DeleteTopicsRequestData
-        ? deletions.onBothSides(() -> relay.send(request, version, sender), sender)
-        : relay.send(request, version, sender);
+    Supplier<CompletableFuture<ApiMessage>> onKafka = () -> relay.send(request, version, sender);
+    return switch (request) {
+      case DeleteTopicsRequestData _ -> deletions.onBothSides(onKafka, sender);
+      case AlterConfigsRequestData _, IncrementalAlterConfigsRequestData _ ->
+          retention.onBothSides(request, onKafka, sender);
+      case CreateAclsRequestData it -> fences.aclRequests().create(it, onKafka);
+      case DeleteAclsRequestData it -> fences.aclRequests().delete(it, onKafka);
+      default -> onKafka.get();
+    };
   }
 
   @Override

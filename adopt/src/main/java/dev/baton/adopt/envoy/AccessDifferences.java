@@ -20,6 +20,7 @@ import dev.baton.kafka.admin.Acls;
 import dev.baton.kafka.admin.ForeignSettings;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -98,7 +99,9 @@ record AccessDifferences(
             .map(it -> Acls.of(it.toBinding()))
             .collect(toCollection(LinkedHashSet::new));
     if (Adoptions.isAsClient(catalog.adoptedKafka())) {
-      Set<String> topics = view.image().topics().topicsByName().keySet();
+      // Baton keeps a cut topic that Kafka has deleted.
+      var topics = new HashSet<>(view.image().topics().topicsByName().keySet());
+      catalog.topics().forEach(it -> topics.add(it.getName()));
       acls = OriginalAcls.forBaton(acls, catalog.adoptedKafka(), topics);
     }
     for (Acl acl : acls) {

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.image.TopicImage;
@@ -27,9 +28,15 @@ import org.apache.kafka.image.TopicImage;
  *
  * @param nodes how many the cluster has for new topics
  * @param haveLogins whether this node has any
+ * @param keepsRetention see {@link KeptRetention}
  */
 record CatalogDifferences(
-    KafkaView view, ServerConfigs configs, Catalog catalog, int nodes, boolean haveLogins) {
+    KafkaView view,
+    ServerConfigs configs,
+    Catalog catalog,
+    int nodes,
+    boolean haveLogins,
+    Predicate<Topic> keepsRetention) {
   sealed interface Change {
     record Defaults(Map<String, String> set, List<String> unset) implements Change {}
 
@@ -92,14 +99,41 @@ record CatalogDifferences(
       return List.of();
     }
     Stream<Change> others =
-        Stream.of(
+        Stream.<Optional<? extends Change>>of(
                 new AccessDifferences(view, configs, catalog, haveLogins).next(),
                 ofGroups(),
                 ofQuotas())
             .flatMap(Optional::stream);
     Stream<Change> ofTopics =
-        configs.isKnown() ? ofDefaults().map(Stream::of).orElseGet(this::ofTopics) : Stream.empty();
+        configs.isKnown()
+            ? ofDefaults().map(this::afterKeeping).orElseGet(this::ofTopics)
+            : Stream.empty();
     return Stream.concat(others, ofTopics).toList();
+  }
+
+  /** A topic that keeps its retention first takes for its own each default that is to fall. */
+  private Stream<Change> afterKeeping(Change.Defaults change) {
+    var defaults = new TreeMap<>(catalog.realmConfigs());
+    defaults.putAll(change.set());
+    change.unset().forEach(defaults::remove);
+    List<Change> first =
+        catalog.topics().stream()
+            .filter(it -> !it.getDeleting())
+            .flatMap(it -> configuration(it, it.getConfigsMap(), defaults).stream())
+            .toList();
+    return first.isEmpty() ? Stream.of(change) : first.stream();
+  }
+
+  private Optional<Change> configuration(
+      Topic topic, Map<String, String> given, Map<String, String> defaults) {
+    Map<String, String> own = topic.getConfigsMap();
+    Map<String, String> kept =
+        new KeptRetention(own, catalog.realmConfigs()).keptIn(new KeptRetention(given, defaults));
+    Map<String, String> wanted = !kept.equals(given) && keepsRetention.test(topic) ? kept : given;
+    List<String> unset = own.keySet().stream().filter(it -> !wanted.containsKey(it)).toList();
+    return wanted.equals(own)
+        ? Optional.empty()
+        : Optional.of(new Change.Configure(topic, wanted, unset));
   }
 
   private Stream<Change> ofTopics() {
@@ -114,7 +148,7 @@ record CatalogDifferences(
     return Stream.concat(deletions, others);
   }
 
-  private Optional<Change> ofDefaults() {
+  private Optional<Change.Defaults> ofDefaults() {
     var wanted =
         new TreeMap<>(
             ForeignSettings.ofTopic(catalog, -1, nodes, configs.agreedTopicDefaults()).accepted());
@@ -137,7 +171,7 @@ record CatalogDifferences(
     return ofRealm(wanted, unset);
   }
 
-  private Optional<Change> ofRealm(Map<String, String> wanted, List<String> unset) {
+  private Optional<Change.Defaults> ofRealm(Map<String, String> wanted, List<String> unset) {
     wanted.entrySet().removeAll(catalog.realmConfigs().entrySet());
     return wanted.isEmpty() && unset.isEmpty()
         ? Optional.empty()
@@ -145,7 +179,7 @@ record CatalogDifferences(
   }
 
   /** A config that is left out here blocks the plan: see {@link Objections#toCluster}. */
-  private Optional<Change> ofGroups() {
+  private Optional<Change.Defaults> ofGroups() {
     if (view.polled().isPresent()) {
       return Optional.empty(); // Few releases list them.
     }
@@ -163,7 +197,7 @@ record CatalogDifferences(
   }
 
   /** The plan warns of a quota that is left out here. */
-  private Optional<Change> ofQuotas() {
+  private Optional<Change.Defaults> ofQuotas() {
     var wanted = new TreeMap<String, String>();
     view.image()
         .clientQuotas()
@@ -186,15 +220,12 @@ record CatalogDifferences(
           ? Optional.empty()
           : Optional.of(creation(theirs));
     }
-    Map<String, String> wanted = configsOf(theirs, ours.getReplicas());
-    if (!wanted.equals(ours.getConfigsMap())) {
-      List<String> unset =
-          ours.getConfigsMap().keySet().stream().filter(it -> !wanted.containsKey(it)).toList();
-      return Optional.of(new Change.Configure(ours, wanted, unset));
-    }
-    return ours.getFirstLegsCount() < partitions
-        ? Optional.of(new Change.Grow(ours, partitions))
-        : Optional.empty();
+    return configuration(ours, configsOf(theirs, ours.getReplicas()), catalog.realmConfigs())
+        .or(
+            () ->
+                ours.getFirstLegsCount() < partitions
+                    ? Optional.of(new Change.Grow(ours, partitions))
+                    : Optional.empty());
   }
 
   private Change creation(TopicImage theirs) {

@@ -31,6 +31,10 @@ final class CatalogLag {
   private final IntSupplier nodesForNewTopics;
   private final boolean haveLogins;
   private final Predicate<Topic> mayDelete;
+  private final Predicate<Topic> keepsRetention;
+
+  /** The answers of {@link #keepsRetention} on which the last comparison rests. */
+  private final Map<Topic, Boolean> keeping = new HashMap<>();
 
   /** The offset of the last view of which the catalog had all of that kind. */
   private final Map<Kind, Long> copiedTo = new EnumMap<>(Kind.class);
@@ -47,7 +51,9 @@ final class CatalogLag {
       Supplier<KafkaView> latest,
       IntSupplier nodesForNewTopics,
       boolean haveLogins,
-      Predicate<Topic> mayDelete) {
+      Predicate<Topic> mayDelete,
+      Predicate<Topic> keepsRetention) {
+    this.keepsRetention = keepsRetention;
     this.mayDelete = mayDelete;
     this.scheduler = scheduler;
     this.catalog = catalog;
@@ -90,8 +96,18 @@ final class CatalogLag {
     int nodes = nodesForNewTopics.getAsInt();
     List<Object> source =
         List.of(catalog.version(), catalog.featureLevel(), nodes, given, copiedPartsOf(view));
-    if (!source.equals(compared)) {
-      var differences = new CatalogDifferences(view, given, catalog, nodes, haveLogins);
+    if (!source.equals(compared)
+        || keeping.entrySet().stream()
+            .anyMatch(it -> keepsRetention.test(it.getKey()) != it.getValue())) {
+      keeping.clear();
+      var differences =
+          new CatalogDifferences(
+              view,
+              given,
+              catalog,
+              nodes,
+              haveLogins,
+              it -> keeping.computeIfAbsent(it, keepsRetention::test));
       found = differences.next();
       doubt = differences.doubt();
     }

@@ -73,6 +73,11 @@ record FrontSteps(List<Route> routes) {
     return routes.stream().allMatch(it -> it.getUpstream().getDiscarded());
   }
 
+  /** Also while this node cannot tell. */
+  static boolean mayBeCut(Topic topic, Function<PartitionId, @Nullable Route> routeOf) {
+    return of(topic, routeOf).map(FrontSteps::hasAnyOnBaton).orElse(true);
+  }
+
   /** Nothing while this node lacks a route of the topic. */
   static Optional<FrontSteps> of(Topic topic, Function<PartitionId, @Nullable Route> routeOf) {
     var routes = new ArrayList<Route>();

@@ -97,7 +97,8 @@ public final class Outlook implements Adopter.KafkaSide {
             kafka::view,
             broker.topics()::nodesForNewTopics,
             listeners.haveLogins(),
-            this::mayDelete);
+            this::mayDelete,
+            topic -> isAsClient() && FrontSteps.mayBeCut(topic, broker::route));
     topicSearch = new TopicSearch(kafka);
   }
 

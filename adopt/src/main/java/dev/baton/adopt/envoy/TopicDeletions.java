@@ -34,7 +34,7 @@ public record TopicDeletions(Broker broker, Adopter adopter, KafkaCluster kafka,
   public CompletableFuture<ApiMessage> onBothSides(
       Supplier<CompletableFuture<ApiMessage>> onKafka, Sender sender) {
     // Kafka's answer may be late, and a topic of the same name may have been made by then.
-    return CompletableFuture.supplyAsync(this::lastTopicNumber, loop)
+    return CompletableFuture.supplyAsync(() -> lastTopicNumber(broker), loop)
         .thenCompose(
             last ->
                 onKafka
@@ -43,7 +43,7 @@ public record TopicDeletions(Broker broker, Adopter adopter, KafkaCluster kafka,
                         answer -> follow((DeleteTopicsResponseData) answer, last, sender), loop));
   }
 
-  private int lastTopicNumber() {
+  static int lastTopicNumber(Broker broker) {
     return broker.catalog().topics().stream().mapToInt(Topic::getNumber).max().orElse(0);
   }
 

@@ -29,6 +29,7 @@ public final class Fences implements AutoCloseable {
   private final Adopter adopter;
   private final LinkedGroups coordinators;
   private final AclFence writers;
+  private final AclRequests aclRequests;
   private final GroupOrders groups;
 
   public Fences(Broker broker, Adopter adopter, KafkaCluster kafka, Executor loop) {
@@ -37,11 +38,9 @@ public final class Fences implements AutoCloseable {
     var relay = new KafkaRelay(kafka);
     coordinators = new LinkedGroups(kafka, relay, loop);
     broker.setSourceGroups(coordinators);
-    writers =
-        new AclFence(
-            new LinkedAcls(broker, adopter, kafka, relay, loop),
-            broker.scheduler(),
-            new SplittableRandom());
+    var acls = new LinkedAcls(broker, adopter, kafka, relay, loop);
+    aclRequests = new AclRequests(acls, loop);
+    writers = new AclFence(acls, broker.scheduler(), new SplittableRandom());
     groups = new GroupOrders(new Realm(), broker.scheduler()::nowMs);
   }
 
@@ -52,6 +51,10 @@ public final class Fences implements AutoCloseable {
 
   public WriterFence writers() {
     return writers;
+  }
+
+  public AclRequests aclRequests() {
+    return aclRequests;
   }
 
   public GroupFence groups() {

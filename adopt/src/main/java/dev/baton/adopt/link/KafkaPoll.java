@@ -88,8 +88,10 @@ public final class KafkaPoll {
    * Configs are most of the work. Unless they are wanted, it asks only if the topics are others.
    */
   public KafkaView take(Polled.Copied copied, long offset, boolean wantsConfigs) {
-    Node asked = chooseInformant();
+    // After any failure the search starts afresh, as all brokers may have new addresses.
+    Node previous = informant;
     informant = null;
+    Node asked = chooseInformant(previous);
     var metadata = ofThisCluster(link.apply(asked, MetadataRequest.Builder.allTopics()));
     var acls =
         (DescribeAclsResponseData)
@@ -110,8 +112,7 @@ public final class KafkaPoll {
     return view;
   }
 
-  private Node chooseInformant() {
-    Node present = informant;
+  private Node chooseInformant(@Nullable Node present) {
     List<Node> others = brokers.stream().filter(it -> !it.equals(present)).toList();
     List<Node> rest = present == null ? bootstrap : List.of(present);
     var whoLives = new MetadataRequest.Builder(List.of(), false);

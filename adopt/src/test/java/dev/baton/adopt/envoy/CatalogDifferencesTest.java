@@ -101,7 +101,9 @@ class CatalogDifferencesTest {
     sides.createInKafka("orders");
     create();
     sides.adopted.setMetadataOffset(sides.view().offset());
-    assertThat(new CatalogDifferences(before, sides.configs(), sides, 3, haveLogins).next())
+    assertThat(
+            new CatalogDifferences(before, sides.configs(), sides, 3, haveLogins, _ -> false)
+                .next())
         .isEmpty();
   }
 
@@ -109,7 +111,8 @@ class CatalogDifferencesTest {
   void topicsWaitForTheRetentionThatBrokersFilesSet() {
     sides.createInKafka("orders");
     assertThat(
-            new CatalogDifferences(sides.view(), ServerConfigs.UNKNOWN, sides, 3, haveLogins)
+            new CatalogDifferences(
+                    sides.view(), ServerConfigs.UNKNOWN, sides, 3, haveLogins, _ -> false)
                 .next())
         .isEmpty();
     sides.brokerConfigs.put("log.retention.hours", "-1");
@@ -284,7 +287,8 @@ class CatalogDifferencesTest {
     assertThat(sides.access.user("ANONYMOUS").getSuperUser()).isTrue();
     assertThat(next()).isEmpty();
     assertThat(
-            new CatalogDifferences(sides.view(), ServerConfigs.UNKNOWN, sides, 3, haveLogins)
+            new CatalogDifferences(
+                    sides.view(), ServerConfigs.UNKNOWN, sides, 3, haveLogins, _ -> false)
                 .next())
         .isEmpty();
 
@@ -332,7 +336,9 @@ class CatalogDifferencesTest {
   }
 
   private List<Change> whileUnknown() {
-    return new CatalogDifferences(sides.view(), ServerConfigs.UNKNOWN, sides, 3, haveLogins).next();
+    return new CatalogDifferences(
+            sides.view(), ServerConfigs.UNKNOWN, sides, 3, haveLogins, _ -> false)
+        .next();
   }
 
   private void changeAccess() {
@@ -348,6 +354,7 @@ class CatalogDifferencesTest {
   }
 
   private List<Change> next() {
-    return new CatalogDifferences(sides.view(), sides.configs(), sides, 3, haveLogins).next();
+    return new CatalogDifferences(sides.view(), sides.configs(), sides, 3, haveLogins, _ -> false)
+        .next();
   }
 }

@@ -30,7 +30,8 @@ class CatalogLagTest {
           sides::view,
           () -> 3,
           false,
-          _ -> true);
+          _ -> true,
+          _ -> false);
 
   @BeforeEach
   void startInAgreement() {

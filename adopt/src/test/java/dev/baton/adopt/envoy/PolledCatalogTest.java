@@ -19,7 +19,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
+import org.apache.kafka.metadata.authorizer.StandardAclWithId;
 import org.junit.jupiter.api.Test;
 
 /** How the catalog follows views that were polled. */
@@ -28,6 +38,7 @@ class PolledCatalogTest {
   private final BothSides sides = new BothSides();
   private final Set<Uuid> gone = new HashSet<>();
   private boolean isDiscarded;
+  private boolean isCut;
   private final CatalogLag lag =
       new CatalogLag(
           scheduler,
@@ -36,7 +47,8 @@ class PolledCatalogTest {
           this::poll,
           () -> 3,
           false,
-          _ -> isDiscarded);
+          _ -> isDiscarded,
+          _ -> isCut);
 
   @Test
   void aTopicThatIsOnlyMissingStaysAndHoldsUpExpiry() {
@@ -84,6 +96,68 @@ class PolledCatalogTest {
     lag.await(Kind.ALL_COPIED, copied, answers::add);
 
     assertThat(answers).containsExactly(true);
+  }
+
+  @Test
+  void kafkaRaisesTheRetentionOfACutTopicAndDoesNotLowerIt() {
+    sides.createInKafka("orders");
+    sides.configureInKafka("orders", "cleanup.policy", "compact");
+    copy(poll());
+    isCut = true;
+    Map<String, String> lower =
+        Map.of("retention.ms", "1", "retention.bytes", "0", "cleanup.policy", "compact,delete");
+    lower.forEach((name, value) -> sides.configureInKafka("orders", name, value));
+    sides.configureInKafka("orders", "delete.retention.ms", "99999999999");
+    assertThat(follow())
+        .isEqualTo(
+            Map.of(
+                "retention.ms", "604800000",
+                "retention.bytes", "-1",
+                "cleanup.policy", "compact",
+                "delete.retention.ms", "99999999999"));
+    assertThat(confirms(Kind.CONFIGS_COPIED, poll())).isTrue();
+
+    isCut = false;
+    assertThat(follow()).containsAllEntriesOf(lower);
+  }
+
+  @Test
+  void aCutTopicKeepsADefaultBeforeThatFalls() {
+    sides.createInKafka("orders");
+    copy(poll());
+    isCut = true;
+    sides.configureInKafka(
+        new ConfigResource(ConfigResource.Type.BROKER, "0"), "log.retention.ms", "1");
+    assertThat(follow()).isEqualTo(Map.of("retention.ms", "604800000"));
+    assertThat(lag.differences(poll()))
+        .contains(List.of(new Change.Defaults(Map.of("retention.ms", "1"), List.of())));
+    sides.realmConfigs.put("retention.ms", "1");
+    sides.version++;
+    assertThat(lag.differences(poll())).contains(List.of());
+  }
+
+  @Test
+  void aKeptTopicWithoutAclsStaysOpenToEveryone() {
+    sides.adopted.setAsClient(true).putProperties("allow.everyone.if.no.acl.found", "true");
+    sides.topics.add(Topic.newBuilder().setName("kept").build());
+    var entry = new AccessControlEntry("User:a", "*", AclOperation.READ, AclPermissionType.ALLOW);
+    var other = new ResourcePattern(ResourceType.TOPIC, "other", PatternType.LITERAL);
+    var acl = StandardAcl.fromAclBinding(new AclBinding(other, entry));
+    sides.log(new StandardAclWithId(new Uuid(1, 1), acl).toRecord());
+    var access = (Change.Access) lag.differences(poll()).orElseThrow().getFirst();
+    assertThat(access.change().getAddAclsList()).anyMatch(it -> it.getName().equals("kept"));
+  }
+
+  /** Makes the one change of the only topic's configs, and gives them. */
+  private Map<String, String> follow() {
+    List<Change> changes = lag.differences(poll()).orElseThrow();
+    assertThat(changes).singleElement().isInstanceOf(Change.Configure.class);
+    var change = (Change.Configure) changes.getFirst();
+    Topic.Builder topic = change.topic().toBuilder().putAllConfigs(change.set());
+    change.unset().forEach(topic::removeConfigs);
+    sides.topics.set(0, topic.build());
+    sides.version++;
+    return topic.getConfigsMap();
   }
 
   private KafkaView poll() {

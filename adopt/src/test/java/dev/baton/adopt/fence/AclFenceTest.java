@@ -7,6 +7,7 @@ import static dev.baton.core.proto.Acl.Operation.ALL;
 import static dev.baton.core.proto.Acl.Operation.DESCRIBE;
 import static dev.baton.core.proto.Acl.Operation.READ;
 import static dev.baton.core.proto.Acl.Operation.WRITE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.adopt.fence.Rights.Right;
@@ -15,6 +16,7 @@ import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.AclRecord;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.testing.ManualScheduler;
+import dev.baton.kafka.admin.Acls;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -32,6 +34,12 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
+import org.apache.kafka.common.message.CreateAclsRequestData;
+import org.apache.kafka.common.message.CreateAclsResponseData;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
+import org.apache.kafka.common.message.DeleteAclsResponseData;
+import org.apache.kafka.common.requests.CreateAclsRequest;
+import org.apache.kafka.common.requests.DeleteAclsRequest;
 import org.junit.jupiter.api.Test;
 
 /** The rules and crash stories of journal/fencing-a-source.md, for writers. */
@@ -153,6 +161,43 @@ final class AclFenceTest {
     brokers.forEach(
         it -> it.removeAll(Set.of(grant("*", DESCRIBE, "shop."), grant("ann", WRITE, ORDERS))));
 
+    assertThat(OriginalAcls.forBaton(brokers.getFirst(), catalog(), topics)).isEmpty();
+    await(() -> envoy.fence.open(ORDERS));
+    assertThat(brokers).containsOnly(Set.of());
+  }
+
+  @Test
+  void aDenialThatEqualsTheFencesBindsBatonAndStays() {
+    set(grant("ann", WRITE, "shop."));
+    close(ORDERS);
+    Acl denial = record.getAdded(0);
+    var request = new CreateAclsRequestData();
+    request.creations().add(CreateAclsRequest.aclCreation(Acls.bindingOf(denial)));
+    var answer =
+        new AclRequests(envoy, Runnable::run)
+            .create(request, () -> completedFuture(new CreateAclsResponseData()));
+    clock.runFor(1_000);
+    assertThat(answer).isCompleted();
+    assertThat(OriginalAcls.forBaton(brokers.getFirst(), catalog(), topics)).contains(denial);
+    await(() -> envoy.fence.open(ORDERS));
+    clock.runFor(2 * AclFence.LINGER_MS);
+    assertThat(brokers).containsOnly(Set.of(grant("ann", WRITE, "shop."), denial));
+  }
+
+  @Test
+  void aGrantThatIsSetAsideCanBeRevokedByItsOwnName() {
+    Acl grant = grant("*", WRITE, "shop.");
+    set(grant);
+    close(ORDERS);
+    var request = new DeleteAclsRequestData();
+    request.filters().add(DeleteAclsRequest.deleteAclsFilter(Acls.bindingOf(grant).toFilter()));
+    var result = new DeleteAclsResponseData.DeleteAclsFilterResult();
+    var ofKafka = new DeleteAclsResponseData().setFilterResults(List.of(result));
+    var answer =
+        new AclRequests(envoy, Runnable::run).delete(request, () -> completedFuture(ofKafka));
+    clock.runFor(2_000);
+    assertThat(answer).isCompleted();
+    assertThat(result.matchingAcls()).hasSize(1);
     assertThat(OriginalAcls.forBaton(brokers.getFirst(), catalog(), topics)).isEmpty();
     await(() -> envoy.fence.open(ORDERS));
     assertThat(brokers).containsOnly(Set.of());

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -54,6 +55,7 @@ class KafkaPollTest {
   private final Map<String, String> brokerConfigs = new HashMap<>();
   private final KafkaPoll poll =
       new KafkaPoll(List.of(node(0), node(1), node(2)), "theirs", this::answer);
+  private String host = "broker";
   private String retentionMs = "1000";
   private Errors aclError = Errors.NONE;
 
@@ -117,6 +119,14 @@ class KafkaPollTest {
   }
 
   @Test
+  void brokersThatAllHaveNewAddressesAreFoundThroughTheFile() {
+    var _ = take();
+    host = "elsewhere";
+    assertThatThrownBy(this::take).hasCauseInstanceOf(KafkaException.class);
+    assertThat(take().liveBrokers()).extracting(Node::host).containsOnly("elsewhere");
+  }
+
+  @Test
   void anotherClusterAtTheSameAddressesIsNotBelieved() {
     brokers.forEach(it -> it.cluster = "another");
     assertThatThrownBy(this::take).hasMessageContaining("another");
@@ -165,12 +175,12 @@ class KafkaPollTest {
   }
 
   private static Node node(int id) {
-    return new Node(id, "broker", 9092 + id);
+    return new Node(id, "bootstrap", 9092 + id);
   }
 
   private CompletableFuture<AbstractResponse> answer(Node to, AbstractRequest.Builder<?> builder) {
     Broker broker = brokers.get(to.id());
-    if (!broker.isUp) {
+    if (!broker.isUp || !List.of(host, "bootstrap").contains(to.host())) {
       return CompletableFuture.failedFuture(new DisconnectException("down"));
     }
     AbstractRequest request = builder.build();
@@ -191,7 +201,7 @@ class KafkaPollTest {
     for (int id : broker.living) {
       answer
           .brokers()
-          .add(new MetadataResponseBroker().setNodeId(id).setHost("broker").setPort(9092 + id));
+          .add(new MetadataResponseBroker().setNodeId(id).setHost(host).setPort(9092 + id));
     }
     List<String> names =
         request.topics() == null

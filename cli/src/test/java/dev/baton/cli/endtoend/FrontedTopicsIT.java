@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
@@ -110,6 +112,39 @@ class FrontedTopicsIT {
       baton.createTopics(List.of(new NewTopic("own", 1, (short) 3))).all().get();
       assertThat(configOf(baton, "own", "retention.ms")).isEqualTo("3600000000");
       fronted.awaitNoProblem();
+    }
+    realm.assertUnharmed();
+  }
+
+  @Test
+  void afterTheCutOnlyAClientOfBatonsLowersItsRetention() throws Exception {
+    fronted.upWithoutLogins(1);
+    fronted.createTopic("t", 1);
+    fronted.adopt();
+    writeOnBaton(FIRST, "kept");
+    fronted.cut();
+    try (Admin baton = Admin.create(fronted.client("shop", realm.bootstrap("new")))) {
+      var brokers = new ConfigResource(ConfigResource.Type.BROKER, "");
+      var lower =
+          new AlterConfigOp(new ConfigEntry("log.retention.bytes", "1"), AlterConfigOp.OpType.SET);
+      kafka.admin().incrementalAlterConfigs(Map.of(brokers, List.of(lower))).all().get();
+      configure(kafka.admin(), "t", "retention.ms", "1");
+      configure(kafka.admin(), "t", "cleanup.policy", "compact");
+      configure(kafka.admin(), "t", "segment.ms", "777777");
+      Program.await("it is copied", () -> configOf(baton, "t", "segment.ms").equals("777777"));
+      assertThat(configOf(baton, "t", "retention.ms")).isEqualTo("604800000");
+      assertThat(configOf(baton, "t", "retention.bytes")).isEqualTo("-1");
+      assertThat(configOf(baton, "t", "cleanup.policy")).isEmpty();
+      assertThat(values(realm.bootstrap("new"), FIRST)).containsExactly("kept");
+
+      configure(baton, "t", "cleanup.policy", "delete");
+      for (String value : List.of("9000000", "8000000", "9500000")) {
+        configure(baton, "t", "retention.ms", value);
+        for (Admin side : List.of(baton, kafka.admin())) {
+          Program.await("it is set", () -> configOf(side, "t", "retention.ms").equals(value));
+        }
+      }
+      assertThat(configOf(baton, "t", "cleanup.policy")).isEqualTo("delete");
     }
     realm.assertUnharmed();
   }
@@ -256,6 +291,36 @@ class FrontedTopicsIT {
     kafka.admin().deleteAcls(List.of(hiding.toFilter())).all().get();
     fronted.awaitNoProblem();
     assertThat(writeOnBaton(FIRST, "two")).isEqualTo(1);
+  }
+
+  @Test
+  void aClientOfBatonsChangesTheAclsThatMeetTheFence() throws Exception {
+    fronted.upWithAcls(1);
+    fronted.grantBatonItsRights();
+    fronted.createTopic("t", 1);
+    AclBinding everyones = FrontedKafka.grant("*", AclOperation.WRITE, ResourceType.TOPIC, "t");
+    fronted.create(
+        everyones,
+        FrontedKafka.grant("stray", AclOperation.WRITE, ResourceType.TOPIC, "t"),
+        FrontedKafka.grant("shop", AclOperation.ALTER, ResourceType.CLUSTER, "kafka-cluster"));
+    var wanted = new HashSet<>(fronted.acls());
+    fronted.adopt();
+    fronted.cut();
+    var entry =
+        new AccessControlEntry("User:stray", "*", AclOperation.WRITE, AclPermissionType.DENY);
+    var denial = new AclBinding(everyones.pattern(), entry);
+    assertThat(fronted.acls()).contains(denial).doesNotContain(everyones);
+    wanted.add(denial);
+    wanted.remove(everyones);
+    try (Admin baton = Admin.create(fronted.client("shop", realm.bootstrap("new")))) {
+      baton.createAcls(List.of(denial)).all().get();
+      assertThat(baton.deleteAcls(List.of(everyones.toFilter())).all().get())
+          .containsExactly(everyones);
+      assertThat(baton.describeAcls(AclBindingFilter.ANY).values().get()).hasSameElementsAs(wanted);
+    }
+    both.move("back");
+    Program.await("Kafka has the operator's ACLs", () -> fronted.acls().equals(wanted));
+    realm.assertUnharmed();
   }
 
   private Map<String, String> file() {

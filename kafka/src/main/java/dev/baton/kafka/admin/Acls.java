@@ -77,7 +77,7 @@ public final class Acls {
             .setPermissionType(asked.permissionType()));
   }
 
-  static AclBindingFilter filterOf(DeleteAclsFilter asked) {
+  public static AclBindingFilter filterOf(DeleteAclsFilter asked) {
     var filter =
         new AclBindingFilter(
             new ResourcePatternFilter(
