@@ -20,6 +20,7 @@ So the code that compares Kafka with the catalog, objects to configs and holds u
 | Before Kafka 3.1, Metadata on the same connection confirms the id after each fetch that has records | A fetch by name appends a later topic's records to the copy |
 | Baton's port closes the connections of its own clients of Kafka | With Kafka's name pointed at Baton, a node cuts at the end of its own copy, and writes back to itself |
 | A topic takes for its own what it inherits from a broker's config that is not shown | It expires after Baton's seven days |
+| A denial for a principal that is no user is refused | Another authorizer binds the members of a group by it, and Baton would admit them |
 | Topics without ids are refused | A later topic of the same name cannot be told apart. It takes an `inter.broker.protocol.version` below 2.8 |
 
 Before Kafka 4.1 a Produce request has no topic id. So for up to one poll, a batch can be forwarded or written back into a later topic of the same name. It is never acknowledged.

@@ -60,6 +60,20 @@ record ClientObjections(
         .stream();
   }
 
+  /** Other authorizers than Kafka's own know groups and roles, and Baton has only users. */
+  Stream<String> toDenials() {
+    return view.image().acls().acls().values().stream()
+        .filter(it -> it.permissionType() == AclPermissionType.DENY)
+        .map(it -> it.principal())
+        .filter(it -> !it.startsWith("User:"))
+        .distinct()
+        .sorted()
+        .limit(NAMED_USERS)
+        .map(
+            "Baton cannot tell whom the denials for %s bind; replace them by denials for users"
+                ::formatted);
+  }
+
   /** Kafka tells a client no password, and none of its super users. */
   Check toUsers() {
     var named = new TreeSet<String>();

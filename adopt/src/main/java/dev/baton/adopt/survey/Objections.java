@@ -42,7 +42,8 @@ public record Objections(
     return List.of(
         check(
             "logins",
-            Stream.concat(toOwnSettings(), asClient().toOpenResources()),
+            Stream.of(toOwnSettings(), asClient().toOpenResources(), asClient().toDenials())
+                .flatMap(it -> it),
             "clients have the same rights on Baton as on Kafka"),
         asClient().toUsers(),
         toDefaults(),

@@ -4,17 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.adopt.BothSides;
 import dev.baton.adopt.link.KafkaView;
+import dev.baton.adopt.link.Polled;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.proto.ListenerInfo;
 import dev.baton.core.proto.Topic;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.metadata.RegisterBrokerRecord;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
+import org.apache.kafka.metadata.authorizer.StandardAclWithId;
 import org.apache.kafka.server.common.MetadataVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,6 +192,20 @@ class ObjectionsTest {
         .contains("group 'one'", "group 'other'", "consumer.heartbeat.interval.ms");
   }
 
+  @Test
+  void asAClientADenialMustNameAUser() {
+    var topic = new ResourcePattern(ResourceType.TOPIC, "t", PatternType.LITERAL);
+    for (String principal : List.of("User:ann", "Group:interns")) {
+      var entry = new AccessControlEntry(principal, "*", AclOperation.READ, AclPermissionType.DENY);
+      var acl = StandardAcl.fromAclBinding(new AclBinding(topic, entry));
+      sides.log(new StandardAclWithId(new Uuid(1, principal.length()), acl).toRecord());
+    }
+    var polled = new Polled(0, Node.noNode(), Set.of(), Map.of(), Optional.empty());
+    assertThat(blockers(new KafkaView(sides.view().image(), "CLIENTS", Optional.of(polled))))
+        .contains("Group:interns")
+        .doesNotContain("User:ann");
+  }
+
   private static ListenerInfo listener(String name, String protocol, String... mechanisms) {
     return ListenerInfo.newBuilder()
         .setName(name)
@@ -199,7 +226,11 @@ class ObjectionsTest {
   }
 
   private String blockers() {
-    var objections = new Objections(sides.view(), sides.configs(), listeners, sides, nodes);
+    return blockers(sides.view());
+  }
+
+  private String blockers(KafkaView view) {
+    var objections = new Objections(view, sides.configs(), listeners, sides, nodes);
     return Stream.concat(
             objections.toCluster().stream(), Stream.of(objections.toTopics(sides.topics)))
         .filter(it -> it.result() == MovePlan.Result.BLOCKED)
