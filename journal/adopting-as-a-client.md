@@ -24,7 +24,7 @@ A cut or a return is one entry. Until that is proposed, it exists only in the le
 2. Leader B imports to Kafka's end, offset 100, and logs `Adopt`. It gives offset 100 to another batch.
 3. The first batch arrives, and Kafka tells A "offset 100". Had A passed that on, the batch would be lost.
 
-Its producer retries at B, and it is stored once. Only the way back is lost. A new leader waits 2 s before a cut, to make that rare.
+Its producer retries at B, and it is stored once. The way back is lost, and a group that has read on in Kafka reads again from there (rule 5). A new leader waits 2 s before a cut, to make that rare.
 
 **2. A batch is forwarded only when its predecessor is stored in Kafka, and one of a producer at a time.** Kafka takes any sequence from a producer that it does not know.
 
@@ -41,6 +41,7 @@ When its own term ends, it passes that batch to the next leader, as any idempote
 Once a whole topic is, the mover has others' rights to write it removed, and then wishes for the cut. `Adopt` needs that wish, a quiet copy and no open transaction.
 
 **5. Kafka is read until the release.** Any batch there that was not written back to that offset logs `Diverge`, which ends the way back. If it is direct, Baton lacks acknowledged records, and the route says so.
+The entry also says how far the logs are the same. [No commit above that changes sides](fencing-a-source.md#groups).
 
 **6. Writing back keeps offsets.** All batches that have come during one round trip are merged into one, under the producer id in `Adopt`. Its sequence is its distance from the cut, so every leader numbers it alike,
 and Kafka itself refuses it anywhere else. Kafka takes any sequence from a new producer, so the next goes only once Kafka has given this one its offset.
@@ -52,12 +53,12 @@ and Kafka itself refuses it anywhere else. Kafka takes any sequence from a new p
 Kafka has then not seen the real producers' sequences go on. So after a return they are forwarded under ids that it does not know, with the number of returns in the high bits (`ForwardedIds`).
 So Kafka stores a batch twice if a copy is delayed past a cut and a return. The copy knows it by its sequence, and leaves those offsets unused. The report shows the difference.
 
-**7. Only what was read from Kafka counts as written back.** That position is logged every 5 s. Retention, compaction and `DeleteRecords` stay behind it, and `Return` needs it at Baton's end.
+**7. Only what was read from Kafka counts as written back.** That position is logged every 5 s. Retention and compaction stay behind it, and `Return` needs it at Baton's end.
 Retention gives way when a disk needs the room, and the way back is then lost.
 
 **8. Leader epochs are Baton's own.** An imported batch gets the epoch of the leader that imports it. Kafka's epoch of the last batch goes with each fetch, so an unclean election there stops the copy.
 
-**9. Transactions and scheduled messages are refused until the release,** as markers and pending messages cannot be written back.
+**9. Transactions and scheduled messages are refused until the release,** as markers and pending messages cannot be written back. So is `DeleteRecords`, which leaving would undo.
 
 ## Choices
 

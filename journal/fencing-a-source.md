@@ -57,6 +57,8 @@ on Kafka ──a join or commit──► TAKING ──held, offsets stored──
 | G6. `RETURNING` is logged, and commits under way are answered, before offsets are read for Kafka | Baton acknowledges a commit that Kafka never gets |
 | G7. If Kafka's offsets have changed under Baton's hold, the status says so, and going back keeps the higher of each | The hold lapses unseen, and the way back lowers a commit |
 | G8. A client's commit on Baton shows that the group is Baton's, whatever the shard's log says | After the loss of a shard's disks, Kafka's old offsets replace newer ones |
+| G9. After a commit is read on one side, the partition's leader reads Kafka to its end. If the logs differ, the commit is lowered to where that may begin | The group [skips the records](bugs/commit-crosses-differing-logs.md) that the other side has at those offsets |
+| G10. Baton's copy of an offset stays as it is once Kafka has deleted the topic | Kafka's deletion erases it, or a later topic of that name replaces it |
 
 Crash stories:
 

@@ -35,6 +35,10 @@ final class FakeRealm {
   long lastProducerId;
   int partitionEpoch;
   long startOffset;
+
+  /** What the partitions of index 0 answer when they have compared their logs with Kafka's. */
+  Reply comparison = Replies.OK;
+
   long endOffset;
   long partitionsOpenAtMs = Long.MIN_VALUE;
   boolean catalogDown;
@@ -97,6 +101,9 @@ final class FakeRealm {
     }
     if (partitionsFull && (request.hasWrite() || request.getBarrier().hasPendingCommit())) {
       return Replies.refused("full");
+    }
+    if (request.getBarrier().getComparesWithKafka() && partition.index() == 0) {
+      return comparison;
     }
     if (request.hasBarrier() && !partitionsDown && partition.index() != downIndex) {
       var bounds = Reply.newBuilder().setStartOffset(startOffset).setOffset(endOffset).build();

@@ -1,6 +1,7 @@
 package dev.baton.groups;
 
 import dev.baton.core.api.SourceGroups;
+import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ final class FakeSource {
 
   String topic = Connection.TOPIC;
   boolean isDown;
+  boolean isTopicDeleted;
   private final FakeClock clock;
   private boolean hasConsumers;
   private FakeNode holder;
@@ -99,6 +101,11 @@ final class FakeSource {
               holder = null;
               clock.after(WAY_MS, done);
             });
+      }
+
+      @Override
+      public boolean hasDeleted(Topic ours) {
+        return isTopicDeleted;
       }
 
       @Override

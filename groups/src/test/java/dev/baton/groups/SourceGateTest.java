@@ -9,6 +9,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.GroupOrder;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.adopted.SourceGate;
 import dev.baton.groups.proto.SourceCall;
@@ -163,6 +164,55 @@ final class SourceGateTest extends RealmFixture {
             realm.partition(new PartitionId(created.getNumber(), 0)).commits.get(GROUP).getOffset())
         .isEqualTo(40);
     assertThat(next.committed()).isEqualTo(-1);
+  }
+
+  @Test
+  void aCommitComesToBatonNoHigherThanTheLogsAreTheSame() {
+    realm.comparison = Reply.newBuilder().setSameTo(45).build();
+    kafka.offsets.put(1, 70L);
+    assertThat(client.committed()).isEqualTo(40);
+    kafka.commit(50);
+    assertThat(client.committed()).isEqualTo(45);
+
+    client.join();
+
+    assertThat(List.of(client.committed(0), client.committed(1))).containsExactly(45L, 70L);
+  }
+
+  @Test
+  void aCommitGoesToKafkaNoHigherThanTheLogsAreTheSame() {
+    client.commit(Member.NONE, 50);
+    realm.comparison = Reply.newBuilder().setSameTo(45).build();
+
+    handBack();
+
+    assertThat(kafka.offsets).isEqualTo(Map.of(0, 45L));
+  }
+
+  @Test
+  void aGroupWaitsUntilTheLogsHaveBeenCompared() {
+    realm.comparison = Replies.of(Status.NOT_YET, "unread");
+    assertThat(take().getReason()).contains("unread");
+
+    realm.comparison = Replies.OK;
+
+    client.join();
+    assertThat(client.committed()).isEqualTo(40);
+  }
+
+  @Test
+  void commitsOutliveATopicThatKafkaDeletesAndCreatesAgain() {
+    assertThat(client.committed()).isEqualTo(40);
+    kafka.offsets.clear();
+    realm.comparison = Replies.of(Status.NOT_YET, "Kafka has no such topic");
+    assertThat(Replies.isOk(take())).isFalse();
+
+    kafka.isTopicDeleted = true;
+    assertThat(client.committed()).isEqualTo(40);
+    kafka.commit(90);
+    client.join();
+
+    assertThat(client.committed()).isEqualTo(40);
   }
 
   @Test

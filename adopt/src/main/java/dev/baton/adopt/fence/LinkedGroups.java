@@ -11,6 +11,8 @@ import dev.baton.adopt.link.KafkaRelay;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.api.Sender;
 import dev.baton.core.api.SourceGroups;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.request.TopicIds;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -124,6 +126,12 @@ final class LinkedGroups implements SourceGroups {
     } else {
       tell(inOwnLane(group, GroupMember::leaveAsConsumer), _ -> done.run(), failed);
     }
+  }
+
+  @Override
+  public boolean hasDeleted(Topic topic) {
+    KafkaView view = kafka.view();
+    return view.polled().isPresent() && view.hasDeleted(TopicIds.of(0, topic));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.baton.core.api;
 
+import dev.baton.core.proto.Topic;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -34,6 +35,9 @@ public interface SourceGroups {
 
   /** Ends the hold of any node. */
   void leave(String group, Runnable done, Consumer<Failure> failed);
+
+  /** Whether Kafka is known to have deleted it, even if another topic now has its name. */
+  boolean hasDeleted(Topic topic);
 
   /** Replaces what the status says of a shard that this node coordinates. Empty says nothing. */
   void note(int shard, String text);

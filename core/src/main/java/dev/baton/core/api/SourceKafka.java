@@ -44,8 +44,12 @@ public interface SourceKafka {
   record Batches(List<KafkaBatch> batches, long logStartOffset, long highWatermark)
       implements Fetched {}
 
-  /** The partition's present leader does not have that epoch at that offset, or ends before it. */
-  record Truncated() implements Fetched {}
+  /**
+   * The partition's present leader does not have that epoch at that offset, or ends before it.
+   *
+   * @param keptTo it has kept all before this offset, which is zero if Kafka does not tell
+   */
+  record Truncated(long keptTo) implements Fetched {}
 
   /** The high watermark. It lies past every batch that was acknowledged before the call. */
   record End(long offset) implements Measured {}

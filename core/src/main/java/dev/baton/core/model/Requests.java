@@ -11,6 +11,11 @@ import dev.baton.core.proto.Transaction;
 
 /** The common kinds of {@link Request}. */
 public final class Requests {
+  public static final Request COMPARE_WITH_KAFKA =
+      Request.newBuilder()
+          .setBarrier(Request.Barrier.newBuilder().setComparesWithKafka(true))
+          .build();
+
   public static final Request BARRIER =
       Request.newBuilder().setBarrier(Request.Barrier.getDefaultInstance()).build();
 

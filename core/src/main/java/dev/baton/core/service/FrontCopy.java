@@ -99,6 +99,11 @@ final class FrontCopy {
         && !failure.isFailing();
   }
 
+  /** Says whether the copy has come to have all that Kafka has now, and no more. */
+  void confirm(Consumer<Boolean> done) {
+    waits.awaitSameEnd(done);
+  }
+
   /** Gives the entry of the cut once the copy is at Kafka's end, or else nothing. */
   void prepareCut(Consumer<Optional<FrontChange.Builder>> done) {
     waits.awaitEnd(
@@ -148,9 +153,12 @@ final class FrontCopy {
               failure.onFailed(failed.cause());
               then.run();
             }
-            case Truncated _ ->
+            case Truncated(long keptTo) ->
                 partition.diverge(
-                    "Kafka has lost records that were copied, before offset " + from, false, then);
+                    "Kafka has lost records that were copied, before offset " + from,
+                    keptTo,
+                    false,
+                    then);
           }
         });
   }

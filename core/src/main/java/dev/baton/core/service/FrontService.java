@@ -7,6 +7,7 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.FrontChange;
+import dev.baton.core.proto.ImportState;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
@@ -43,10 +44,18 @@ final class FrontService implements Service {
   private static final Reply NOT_COPIED =
       Replies.of(Status.NOT_YET, "the partition has yet to be copied from Kafka");
 
+  private static final Reply NOT_COMPARED =
+      Replies.of(Status.NOT_YET, "its leader has not read Kafka's log to the end");
+
   private static final Reply CANNOT_GO_BACK =
       Replies.refused(
           "a partition takes no transactions or scheduled messages until it has left Kafka for"
               + " good: run `baton move release` first");
+
+  private static final Reply KAFKA_WOULD_KEEP =
+      Replies.refused(
+          "Kafka would keep those records, and serve them if Baton is left: run `baton move"
+              + " release` first");
 
   private record Held(Request request, Consumer<Reply> done) {}
 
@@ -87,6 +96,8 @@ final class FrontService implements Service {
       partition
           .steps()
           .admit(write.getUpstream(), done.andThen(_ -> partition.scheduler().soon(this::review)));
+    } else if (request.getBarrier().getComparesWithKafka()) {
+      compare(request, done);
     } else if (request.hasBarrier()) {
       data.handle(request, bounds -> done.accept(withOpenEnd(bounds)));
     } else if (!needsWriter(request)) {
@@ -110,7 +121,7 @@ final class FrontService implements Service {
     return write.hasRecords()
         || write.hasBegin()
         || write.hasMarker()
-        || write.hasTrim()
+        || write.getTrim().getBeforeOffset() > 0
         || request.hasFindRetry();
   }
 
@@ -128,7 +139,7 @@ final class FrontService implements Service {
     } else if (UpstreamService.cannotGoBack(write)) {
       done.accept(CANNOT_GO_BACK);
     } else if (writeBack != null) {
-      serveHeld(request, writeBack, done);
+      serveHeld(request, done);
     } else if (write.hasTrim()) {
       done.accept(Replies.refused("until the partition's cut, delete its records on Kafka"));
     } else if (forwarding == null || !partition.upstream().getCaughtUp()) {
@@ -143,25 +154,51 @@ final class FrontService implements Service {
     }
   }
 
-  private void serveHeld(Request request, WriteBack toKafka, Consumer<Reply> done) {
-    long beforeOffset = request.getWrite().getTrim().getBeforeOffset();
+  private void serveHeld(Request request, Consumer<Reply> done) {
     if (Requests.isProduce(request)) {
       data.handle(request, counted(done));
-    } else if (beforeOffset == 0
-        || beforeOffset > partition.data().endOffset()
-        || partition.upstream().getDiverged()) {
-      data.handle(request, done);
+    } else if (request.getWrite().hasTrim() && !partition.upstream().getDiverged()) {
+      done.accept(KAFKA_WOULD_KEEP);
     } else {
-      toKafka.release(
-          beforeOffset,
-          mayGo -> {
-            if (mayGo) {
-              data.handle(request, done);
-            } else {
-              done.accept(Replies.of(Status.NOT_YET, "Kafka does not have those records yet"));
-            }
-          });
+      data.handle(request, done);
     }
+  }
+
+  /** A group on Kafka may have read a batch that this leader has yet to find there. */
+  private void compare(Request barrier, Consumer<Reply> done) {
+    Consumer<Boolean> answer =
+        isSame -> data.handle(barrier, Replies.then(_ -> done.accept(comparison(isSame)), done));
+    if (sameTo().isPresent() || !isOpen) {
+      answer.accept(false);
+    } else if (writeBack != null) {
+      writeBack.confirm(answer);
+    } else if (forwarding != null && partition.upstream().getCaughtUp()) {
+      forwarding.copy().confirm(answer);
+    } else {
+      // The copy is behind, and will have all that Kafka has now before any cut.
+      answer.accept(
+          underWay == null && partition.upstream().getPhase() == Upstream.Phase.SHADOWING);
+    }
+  }
+
+  /** A commit before the log's start would make its consumer reset, by default to the end. */
+  private Reply comparison(boolean isSame) {
+    long startOffset = partition.data().startOffset();
+    return sameTo()
+        .map(it -> Reply.newBuilder().setSameTo(Math.max(it, startOffset)).build())
+        .orElse(isSame ? Replies.OK : NOT_COMPARED);
+  }
+
+  /** How far the two logs are known to be the same, if no more will ever be known. */
+  private Optional<Long> sameTo() {
+    ImportState copy = partition.data().imports();
+    if (copy.hasSameTo()) {
+      return Optional.of(copy.getSameTo());
+    } else if (isReleased()) {
+      return Optional.of(copy.getWrittenBack().getOffset());
+    }
+    return Optional.of(copy.getCopiedTo())
+        .filter(_ -> partition.upstream().getPhase() == Upstream.Phase.BROKEN);
   }
 
   private Consumer<Reply> counted(Consumer<Reply> done) {

@@ -55,8 +55,9 @@ record FrontedPartition(Fronts node, Replica replica, Leadership term, UpstreamS
     }
   }
 
-  void diverge(String fault, boolean isDirect, Runnable then) {
-    var found = FrontChange.Diverge.newBuilder().setFault(fault).setDirect(isDirect);
+  void diverge(String fault, long sameTo, boolean isDirect, Runnable then) {
+    var found =
+        FrontChange.Diverge.newBuilder().setFault(fault).setSameTo(sameTo).setDirect(isDirect);
     log(FrontChange.newBuilder().setDiverge(found), then);
   }
 }

@@ -51,12 +51,21 @@ final class OffsetWaits {
 
   /** The same for the end that Kafka's log has now. */
   void awaitEnd(Consumer<Boolean> done) {
+    awaitEnd(0, done);
+  }
+
+  /** It also fails if that end lies before the position, as after an unclean election. */
+  void awaitSameEnd(Consumer<Boolean> done) {
+    awaitEnd(position.getAsLong(), done);
+  }
+
+  private void awaitEnd(long atLeast, Consumer<Boolean> done) {
     partition
         .node()
         .end(
             partition.id(),
             measured -> {
-              if (measured instanceof End end) {
+              if (measured instanceof End end && end.offset() >= atLeast) {
                 await(end.offset(), done);
               } else {
                 done.accept(false);

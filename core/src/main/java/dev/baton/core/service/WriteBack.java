@@ -97,17 +97,9 @@ final class WriteBack {
         });
   }
 
-  /** Says whether the records before the offset may go, once that is logged. */
-  void release(long offset, Consumer<Boolean> done) {
-    waits.await(
-        offset,
-        isWritten -> {
-          if (isWritten) {
-            logPosition(() -> done.accept(true));
-          } else {
-            done.accept(false);
-          }
-        });
+  /** Says whether all that Kafka has now has been read. */
+  void confirm(Consumer<Boolean> done) {
+    waits.awaitSameEnd(done);
   }
 
   private void fetch() {
@@ -128,9 +120,11 @@ final class WriteBack {
               failure.onFailed(failed.cause());
               review();
             }
-            case Truncated _ ->
+            case Truncated(long keptTo) ->
                 diverge(
-                    "Kafka has lost records before offset " + found.getOffset(), this::skipToEnd);
+                    "Kafka has lost records before offset " + found.getOffset(),
+                    keptTo,
+                    this::skipToEnd);
           }
         });
   }
@@ -150,6 +144,8 @@ final class WriteBack {
     }
     Optional<KafkaBatch> direct = theirs.stream().filter(this::isDirect).findFirst();
     Optional<KafkaBatch> stray = theirs.stream().filter(it -> !writer.isInPlace(it)).findFirst();
+    long sameTo =
+        theirs.stream().takeWhile(writer::isInPlace).mapToLong(Adoptions::endOf).max().orElse(from);
     DataContent data = partition.data();
     if (direct.isPresent()) {
       writer.stop();
@@ -157,15 +153,19 @@ final class WriteBack {
           ("Kafka took a direct write at its offset %d after the cut. Baton lacks it, and the"
                   + " partition cannot go back")
               .formatted(direct.get().getBaseOffset()),
+          sameTo,
           true,
           this::review);
     } else if (partition.upstream().getDiverged()) {
       found = next.setLastEpoch(-1).build();
       review();
     } else if (stray.isPresent() || next.getOffset() > data.records().nextOffset()) {
-      divergeAt(stray.map(KafkaBatch::getBaseOffset).orElse(from));
+      divergeAt(stray.map(KafkaBatch::getBaseOffset).orElse(from), sameTo);
     } else if (next.getOffset() < data.startOffset() || data.hasGapAt(next.getOffset())) {
-      diverge("Baton has lost offsets that Kafka lacks, from " + next.getOffset(), this::review);
+      diverge(
+          "Baton has lost offsets that Kafka lacks, from " + next.getOffset(),
+          sameTo,
+          this::review);
     } else {
       found = next.build();
       waits.onAdvanced();
@@ -173,18 +173,19 @@ final class WriteBack {
     }
   }
 
-  private void divergeAt(long offset) {
+  private void divergeAt(long offset, long sameTo) {
     diverge(
         "Kafka has another batch at offset %d, which reached it after the cut".formatted(offset),
+        sameTo,
         this::review);
   }
 
-  private void diverge(String cause, Runnable then) {
+  private void diverge(String cause, long sameTo, Runnable then) {
     if (partition.upstream().getDiverged()) {
       then.run();
     } else {
       writer.stop();
-      partition.diverge(cause + ", so the partition cannot go back", false, then);
+      partition.diverge(cause + ", so the partition cannot go back", sameTo, false, then);
     }
   }
 
@@ -226,7 +227,7 @@ final class WriteBack {
     }
     writer.sendNext();
     if (nowMs - loggedAtMs >= LOG_EVERY_MS) {
-      logPosition(() -> {});
+      logPosition();
     }
     boolean keepsUp = lagMs() < Fronts.LASTING_MS;
     String lag = keepsUp ? "" : "writing back is over 5 s behind";
@@ -245,12 +246,10 @@ final class WriteBack {
     }
   }
 
-  private void logPosition(Runnable then) {
+  private void logPosition() {
     loggedAtMs = node.nowMs();
     if (found.getOffset() > partition.data().imports().getWrittenBack().getOffset()) {
-      partition.log(FrontChange.newBuilder().setWrittenBack(found), then);
-    } else {
-      then.run();
+      partition.log(FrontChange.newBuilder().setWrittenBack(found), () -> {});
     }
   }
 

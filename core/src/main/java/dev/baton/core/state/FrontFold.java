@@ -134,6 +134,9 @@ record FrontFold(Route.Builder route, DataContent data, ImportFold imports) {
     } else {
       return OVERTAKEN;
     }
+    if (!data.imports().hasSameTo()) {
+      data.setImports(data.imports().toBuilder().setSameTo(found.getSameTo()).build());
+    }
     upstream().clearCaughtUp().setFault(found.getFault());
     return Replies.OK;
   }

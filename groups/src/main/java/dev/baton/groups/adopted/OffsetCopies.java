@@ -1,12 +1,14 @@
 package dev.baton.groups.adopted;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.SourceGroups;
 import dev.baton.core.api.SourceGroups.Failure;
 import dev.baton.core.api.SourceGroups.Position;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.Reply;
@@ -26,6 +28,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and replaces all of a group's offsets on Baton, while no client can change them. */
@@ -81,7 +85,12 @@ public final class OffsetCopies {
     var commits = new LinkedHashMap<PartitionId, Commit>();
     inSlices(
         topicIndex.livePartitions(entry),
-        (some, next) -> read(group, some, commits, next),
+        (some, next) ->
+            askEach(
+                some,
+                (partition, answer) -> store.read(partition, group, answer),
+                (partition, reply) -> commits.put(partition, reply.getCommit()),
+                next),
         () -> {
           commits.values().removeIf(it -> it.getGroupCreation() != entry.getCreation());
           done.accept(storedOf(commits));
@@ -89,17 +98,19 @@ public final class OffsetCopies {
         failed);
   }
 
-  private void read(
-      String group, List<PartitionId> some, Map<PartitionId, Commit> into, Consumer<Reply> done) {
+  private static void askEach(
+      List<PartitionId> some,
+      BiConsumer<PartitionId, Consumer<Reply>> ask,
+      BiConsumer<PartitionId, Reply> onAnswer,
+      Consumer<Reply> done) {
     var failures = new ArrayList<Reply>();
     var gather = new Gather();
     for (PartitionId partition : some) {
-      store.read(
+      ask.accept(
           partition,
-          group,
           gather.part(
               Replies.then(
-                  it -> into.put(partition, it.getCommit()),
+                  it -> onAnswer.accept(partition, it),
                   it -> failures.add(ImportedCommits.unstored(partition, it)))));
     }
     gather.then(() -> done.accept(failures.isEmpty() ? Replies.OK : failures.getFirst()));
@@ -155,6 +166,71 @@ public final class OffsetCopies {
     return topic != null && TopicIds.has(topic, position.partition())
         ? new PartitionId(topic.getNumber(), position.partition())
         : null;
+  }
+
+  /**
+   * Gives what Baton's offsets are to be, by Kafka's. Kafka drops those of a topic that it deletes,
+   * so Baton's stay as they are there (G10).
+   */
+  void translate(
+      SourceGroups kafka,
+      Stored ours,
+      List<Position> theirs,
+      Consumer<Map<PartitionId, Position>> done,
+      Consumer<Failure> failed) {
+    Predicate<Position> isOfDeleted =
+        it -> Stream.ofNullable(broker.catalog().topic(it.topic())).anyMatch(kafka::hasDeleted);
+    var kept = new LinkedHashMap<>(ours.offsets());
+    kept.values().removeIf(isOfDeleted.negate());
+    place(
+        theirs.stream().filter(isOfDeleted.negate()).toList(),
+        placed -> {
+          // Comparing fails for a topic whose deletion this node has yet to hear of.
+          var compared = new LinkedHashMap<>(ours.offsets());
+          compared.keySet().removeAll(kept.keySet());
+          compared.putAll(placed);
+          lower(
+              compared,
+              wanted -> {
+                wanted.keySet().retainAll(placed.keySet());
+                wanted.putAll(kept);
+                done.accept(wanted);
+              },
+              failed);
+        },
+        failed);
+  }
+
+  /**
+   * Lowers each offset to where its partition's two logs may begin to differ, so that the group
+   * skips nothing on the other side (G9). Call it after the offsets were read.
+   */
+  void lower(
+      Map<PartitionId, Position> offsets,
+      Consumer<Map<PartitionId, Position>> done,
+      Consumer<Failure> failed) {
+    var lowered = new LinkedHashMap<>(offsets);
+    inSlices(
+        List.copyOf(offsets.keySet()),
+        (some, next) ->
+            askEach(
+                some,
+                (partition, answer) -> broker.call(partition, Requests.COMPARE_WITH_KAFKA, answer),
+                (partition, reply) -> {
+                  if (reply.hasSameTo()) {
+                    lowered.computeIfPresent(partition, (_, it) -> atMost(it, reply.getSameTo()));
+                  }
+                },
+                next),
+        () -> done.accept(lowered),
+        failed);
+  }
+
+  /** The metadata describes the offset that it came with. */
+  private static Position atMost(Position position, long offset) {
+    return position.offset() <= offset
+        ? position
+        : new Position(position.topic(), position.partition(), offset, "");
   }
 
   /** Writes every partition, so that no earlier write can land afterwards. */

@@ -100,7 +100,7 @@ final class SourceGroup {
       if (ours.hasClientsCommit()) {
         open.run();
       } else {
-        copies.place(theirs, wanted -> copies.replace(name, wanted, open, failed), failed);
+        copies.translate(kafka, ours, theirs, it -> copies.replace(name, it, open, failed), failed);
       }
     }
 
@@ -127,8 +127,12 @@ final class SourceGroup {
               kafka.read(
                   name,
                   theirs ->
-                      copies.place(
-                          theirs, it -> copies.refresh(name, ours, it, copied, failed), failed),
+                      copies.translate(
+                          kafka,
+                          ours,
+                          theirs,
+                          it -> copies.refresh(name, ours, it, copied, failed),
+                          failed),
                   failed);
       unlessBatons(copy);
     }
@@ -169,14 +173,15 @@ final class SourceGroup {
       if (phase() == TAKEN) {
         enter(RETURNING, this::handBack);
       } else {
-        Consumer<Stored> send =
+        Consumer<Map<PartitionId, Position>> send =
             ours -> hold(theirs -> copies.place(theirs, it -> export(ours, it, theirs), failed));
-        copies.read(name, send, failed);
+        copies.read(name, ours -> copies.lower(ours.offsets(), send, failed), failed);
       }
     }
 
-    private void export(Stored ours, Map<PartitionId, Position> placed, List<Position> theirs) {
-      var merged = new LinkedHashMap<>(ours.offsets());
+    private void export(
+        Map<PartitionId, Position> ours, Map<PartitionId, Position> placed, List<Position> theirs) {
+      var merged = new LinkedHashMap<>(ours);
       if (hasChanged(theirs)) {
         placed.forEach(
             (partition, it) ->

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer.Event;
@@ -188,6 +189,7 @@ class FrontStoriesTest extends Stories {
     assertThat(upstream().getDiverged()).isTrue();
     assertThat(upstream().getFault()).contains("cannot go back");
     assertThat(upstream().getLacksDirectWrites()).isFalse();
+    assertThat(compare().getSameTo()).isEqualTo(other.offsets().get(0));
 
     stage.sendWish(partition, Upstream.Wish.newBuilder());
     log.setFenced(false);
@@ -598,19 +600,19 @@ class FrontStoriesTest extends Stories {
   }
 
   @Test
-  void recordsAreDeletedOnlyOnceKafkaHasThem() {
+  void recordsAreDeletedOnlyOnceKafkaCannotBringThemBack() {
     front(Map.of());
     assertThat(deleteBefore(1).getReason()).contains("on Kafka");
+    assertThat(deleteBefore(0).getStatus()).as("as for a raised minimum").isEqualTo(Status.OK);
     cut();
-    log.failOver(4_000);
     long end = send(0).getOffset() + 1;
-    assertThat(deleteBefore(end).getStatus()).isEqualTo(Status.NOT_YET);
+    scenario.runFor(1_000);
+    assertThat(deleteBefore(end).getReason()).contains("baton move release");
+    assertThat(stage.bounds(partition).getStartOffset()).isZero();
 
-    scenario.runFor(3_000);
+    release();
+
     assertThat(deleteBefore(end).getStartOffset()).isEqualTo(end);
-    depose(Machine::kill);
-    giveBack();
-    assertThat(upstream().getPhase()).isEqualTo(Phase.SHADOWING);
   }
 
   @Test
@@ -652,6 +654,40 @@ class FrontStoriesTest extends Stories {
     assertThat(Adoptions.isGivenUp(upstream())).isFalse();
     assertThat(stage.bounds(partition).getOffset()).isEqualTo(end);
     assertThat(send(1).getReason()).contains("Kafka has lost records");
+    assertThat(compare().getSameTo()).isEqualTo(log.committed().getFirst().end());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logsAreNotCalledTheSameBeforeKafkaIsRead(boolean isTruncated) {
+    front(Map.of());
+    cut();
+    long kept = send(0).getOffset() + 1;
+    if (isTruncated) {
+      send(1);
+    }
+    scenario.runFor(1_000);
+    assertThat(compare()).isEqualTo(Replies.OK);
+
+    kafka.serveFetches(false);
+    scenario.runFor(1_000);
+    if (isTruncated) {
+      log.electUncleanly(4);
+    } else {
+      log.setFenced(false);
+      stage.writeDirectly(partition, _ -> {});
+    }
+    scenario.runFor(100);
+    assertThat(compare().getStatus()).isEqualTo(Status.NOT_YET);
+
+    kafka.serveFetches(true);
+    scenario.runUntil("it is noticed", () -> upstream().getDiverged());
+    handOver();
+    assertThat(compare().getSameTo()).isEqualTo(kept);
+
+    long start = send(isTruncated ? 2 : 1).getOffset() + 1;
+    deleteBefore(start);
+    assertThat(compare().getSameTo()).isEqualTo(start);
   }
 
   @Test
@@ -797,6 +833,14 @@ class FrontStoriesTest extends Stories {
 
   private Reply send(Records batch) {
     return stage.call(partition, Requests.write(Entry.newBuilder().setRecords(batch)));
+  }
+
+  private Reply compare() {
+    var answers = new ArrayList<Reply>();
+    Incarnation server = leader().process();
+    server.run(() -> server.broker().call(partition, Requests.COMPARE_WITH_KAFKA, answers::add));
+    scenario.runUntil("an answer", () -> !answers.isEmpty());
+    return answers.getFirst();
   }
 
   private Reply deleteBefore(long offset) {

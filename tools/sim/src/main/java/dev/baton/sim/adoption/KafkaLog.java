@@ -210,7 +210,12 @@ public final class KafkaLog {
         lastEpoch >= 0
             && log.stream().anyMatch(it -> it.epoch() > lastEpoch && it.offset() < offset);
     if (offset > logEnd() || hasDiverged) {
-      return new Truncated();
+      return new Truncated(
+          log.stream()
+              .filter(it -> it.epoch() == lastEpoch)
+              .mapToLong(Stamped::end)
+              .max()
+              .orElse(0));
     }
     List<KafkaBatch> batches =
         log.stream()

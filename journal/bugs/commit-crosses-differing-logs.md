@@ -1,0 +1,17 @@
+# A group skipped records when its commit crossed to a log that differed
+
+**Found by** a model tester, who cut a fronted partition's leader off for 4 s around a cut.
+
+**How it showed.** A forwarded batch reached Kafka after the cut, at an offset that Baton had given to another record. A group that still read Kafka committed past it, and so never got that record.
+
+**Cause.** Commits changed sides as they stood, though an offset means the same on both only while the logs are the same. A direct write after the cut, or an unclean election, did likewise.
+
+**Fix.** `Diverge` logs how far the logs are the same. Before a commit goes either way, the partition's leader reads Kafka to its end, as it may not have seen the difference yet.
+The commit is lowered to that offset, but not below the log's start, where a consumer would reset to the end.
+
+**Cost.** Such a group reads again. If Kafka has lost all of its last leader epoch, it does not say from where, and the group reads the whole partition again.
+Until a group has moved, reading its offsets on Baton takes a `ListOffsets` at Kafka, and waits while one of its partitions has no leader there.
+
+**Left.** Commits that go to Kafka carry no leader epoch, so they do not notice an unclean election that comes later.
+
+**Tests.** `SourceGateTest.aCommitComesToBatonNoHigherThanTheLogsAreTheSame` and the two after it, and `FrontStoriesTest.logsAreNotCalledTheSameBeforeKafkaIsRead`.
