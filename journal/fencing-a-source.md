@@ -130,4 +130,5 @@ a lapse, and 200 groups without members; and topics without ACLs. KIP-848 member
 - Baton cannot tell its own ACL from an equal one that the operator adds directly on Kafka while a topic is closed, or within a minute after. Kafka keeps a set, and a denial for one user and topic has only one form.
 - A topic that is created under a prefix whose grant is set aside lacks its own for a round.
 - A coordinator that is paused just before its join can leave a member that nobody knows of. It expires in 30 minutes, or is removed as the static member `baton-fence`.
+- After leaving, Kafka expires the offsets of a group that only assigns. On 3.6.2, with a retention of a minute and a commit every 5 s, they went 62 s after the leave. A group that was recreated as the manual says kept them.
 - Only Java's consumers were run through a group's cut.
