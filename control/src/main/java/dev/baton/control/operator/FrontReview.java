@@ -150,7 +150,7 @@ record FrontReview(List<Survey.Item> items) {
   static String remedyForNoWayBack(Route route) {
     return route.getUpstream().getLacksDirectWrites()
         ? "stop that producer, read its records from Kafka and write them to Baton, and then release and retire with --accept health"
-        : "Baton has every record, so finish the move to it; consumers on Kafka get no more of this partition";
+        : "Baton has every record that was sent to it, so finish the move; consumers on Kafka get no more of this partition, and their groups read again on Baton from where the logs differ";
   }
 
   private static boolean isCopying(Survey.Item item) {

@@ -47,6 +47,9 @@ final class FrontCopy {
   /** Whether the copy has been at Kafka's end, and has not been behind for long since. */
   private boolean isNear;
 
+  /** The last fetch continued the copy, but could not be logged. */
+  private boolean isStuck;
+
   private long behindSinceMs = Long.MAX_VALUE;
   private long reachedEndAtMs;
 
@@ -97,6 +100,11 @@ final class FrontCopy {
   boolean isReadyForCut() {
     return Adoptions.mayCut(partition.upstream(), partition.data().imports())
         && !failure.isFailing();
+  }
+
+  /** Whether it can be expected to reach Kafka's end soon, if Kafka answers. */
+  boolean keepsUp() {
+    return partition.upstream().getCaughtUp() && !isStuck;
   }
 
   /** Says whether the copy has come to have all that Kafka has now, and no more. */
@@ -150,6 +158,7 @@ final class FrontCopy {
           switch (fetched) {
             case Batches got -> log(from, got, isHistory, then);
             case Failed failed -> {
+              isStuck = false;
               failure.onFailed(failed.cause());
               then.run();
             }
@@ -190,6 +199,7 @@ final class FrontCopy {
             onLevelWith(got);
             waits.onAdvanced();
           } else {
+            isStuck = true;
             failure.onFailed(reply.getReason());
           }
           then.run();
@@ -228,6 +238,7 @@ final class FrontCopy {
 
   private void onLevelWith(Batches got) {
     failure.onPassed();
+    isStuck = false;
     long nowMs = node.nowMs();
     if (partition.data().copiedTo() >= got.highWatermark()) {
       isNear = true;

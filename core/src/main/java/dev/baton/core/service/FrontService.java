@@ -172,7 +172,7 @@ final class FrontService implements Service {
       answer.accept(false);
     } else if (writeBack != null) {
       writeBack.confirm(answer);
-    } else if (forwarding != null && partition.upstream().getCaughtUp()) {
+    } else if (forwarding != null && forwarding.copy().keepsUp()) {
       forwarding.copy().confirm(answer);
     } else {
       // The copy is behind, and will have all that Kafka has now before any cut.

@@ -691,6 +691,18 @@ class FrontStoriesTest extends Stories {
   }
 
   @Test
+  void aCopyWithFullDisksKeepsNoGroupFromLeaving() {
+    front(Map.of());
+    members().forEach(it -> it.drive().shrink(1 << 30, -1));
+    scenario.runFor(3_000);
+    stage.writeDirectly(partition, _ -> {});
+    scenario.runFor(3_000);
+
+    assertThat(stage.bounds(partition).getOffset()).isEqualTo(log.committed().getLast().offset());
+    assertThat(compare()).isEqualTo(Replies.OK);
+  }
+
+  @Test
   void theCopyFollowsKafkasStartEvenPastItsOwnEnd() {
     front(Map.of());
     log.expireBefore(log.committed().get(1).offset());
