@@ -33,9 +33,13 @@ Survivors keep both in memory, and the seal that they write carries that **last 
 A second reader showed two false claims. A standby that is down has no feed and no state, so nobody counted it and all were "in step". Its partitions are now unknown.
 And the last word is about the log's end, which a snapshot brings up to date. So `abandon` said "has all that was acknowledged" of a copy that had no record at all. It now says that earlier ones are lacking.
 
+A model tester then showed that [silence counted as good news](bugs/leaderless-hold-called-in-step.md). A sample now carries a digest of the terms that it measured, and counts only if the reader's routes give the same.
+A list of exceptions would miss a reader whose routes are older or newer than the sample, and a list of all terms is too long for every envelope. The price is that one lost term makes all of that node's partitions unknown.
+
 ## What it cannot know
 
 - What a cluster acknowledged after its last word. The list says so, with that time.
 - Anything, once the survivors have restarted. Keeping the last word on disk would cost a write for each sample.
-- What a standby lacked before the present leader took over, until a snapshot turns that into holes.
+- How much a standby lacked before the present leader or relay took over. Its lag is unknown until it has caught up with that point.
+- That a leader has lost its quorum, until the leader notices. A sample is also as old as the envelope that brought it.
 - The lag of consumer groups' shards and the catalog. Offsets are in the partitions, so they are covered.

@@ -1,13 +1,13 @@
 package dev.baton.control.operator;
 
 import dev.baton.core.api.HoldLag;
-import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.history.LedTerms;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.LagSample;
-import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,34 +15,37 @@ import org.jspecify.annotations.Nullable;
 /** Adds up the {@link HoldLag} from what all nodes tell each other anyway. */
 final class HoldTally {
   private final NodeDirectory directory;
-  private int partitions;
-  private int unknown;
+  private final LedTerms terms = new LedTerms();
+  private final List<Route> held = new ArrayList<>();
 
   HoldTally(NodeDirectory directory) {
     this.directory = directory;
   }
 
+  /** Must be given every route. */
   void add(Route route) {
+    terms.add(route);
     if (route.hasStandbys() && Routes.partition(route).isData()) {
-      partitions++;
-      // Nobody else counts what a standby lacks while it is away, or the holes in its store.
-      boolean isKnown =
-          measures(route.getLeader())
-              && route.getStandbys().getNodesList().stream().allMatch(this::measures);
-      unknown += isKnown ? 0 : 1;
+      held.add(route);
     }
   }
 
+  /** Nobody else counts what a standby lacks while it is away, or the holes in its store. */
+  private boolean isKnown(Route route) {
+    int leader = route.getLeader();
+    return measures(leader)
+        && terms.areMeasuredIn(directory.lastNodeState(leader).getLag(), leader)
+        && route.getStandbys().getNodesList().stream().allMatch(this::measures);
+  }
+
   private boolean measures(int node) {
-    NodeInfo info = directory.info(node);
-    return info != null
-        && directory.isUp(node)
-        && info.getMaxFeatureLevel() >= FeatureLevel.STANDBY_LAGS;
+    NodeState state = directory.nodeState(node);
+    return state != null && state.hasLag() && !state.getLag().getHoldLagUnknown();
   }
 
   /** Null if no partition has standbys. */
   @Nullable HoldLag lag() {
-    if (partitions == 0) {
+    if (held.isEmpty()) {
       return null;
     }
     List<LagSample> samples =
@@ -51,8 +54,8 @@ final class HoldTally {
             .map(NodeState::getLag)
             .toList();
     return new HoldLag(
-        partitions,
-        unknown,
+        held.size(),
+        (int) held.stream().filter(route -> !isKnown(route)).count(),
         samples.stream().mapToLong(LagSample::getHoldLagMs).max().orElse(0),
         samples.stream().mapToLong(LagSample::getHoldLagRecords).sum());
   }

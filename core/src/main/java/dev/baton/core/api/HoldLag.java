@@ -5,8 +5,8 @@ package dev.baton.core.api;
  * what the way back must first catch up on. Writes of the last half second are not counted.
  *
  * @param partitions the users' partitions that have standbys
- * @param unknownPartitions those with a leader or standby that is out of reach, or of a release
- *     that does not measure
+ * @param unknownPartitions those with a leader or standby that is out of reach, or has yet to
+ *     measure them, and all that a node leads while it has lost one of its terms
  * @param ms the age of the oldest write that some standby lacks
  * @param records those that a standby lacks, added up over the partitions
  */

@@ -17,6 +17,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.state.History;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * has not confirmed, the relay what the other standbys have not, and a standby the holes that a
  * snapshot has left it. Each publishes its part in its state. A leader also tells the relay where
  * its log ends, so that {@code abandon} can say what was lost with it.
+ *
+ * <p>Silence is no good news: a sample counts only for the {@link LedTerms} that it names.
  */
 public final class CopyLags {
   private static final long MIN_PERIOD_MS = 500;
@@ -56,6 +58,9 @@ public final class CopyLags {
 
     /** As a copy: from its leader, until it has caught up with that. */
     @Nullable LastWord heard;
+
+    /** As a copy: the latest sample that spoke for the partition's leader at the time. */
+    LagSample vouched = LagSample.getDefaultInstance();
 
     /** As a copy: it has had all that was committed until then, by the wall clock. */
     long completeUntilMs;
@@ -101,7 +106,7 @@ public final class CopyLags {
     if (known.heard != null && known.heard.getEndOffset() > replica.state().data().endOffset()) {
       return Optional.of(known.heard);
     }
-    LagSample sample = host.directory().lastNodeState(route.getLeader()).getLag();
+    LagSample sample = known.vouched;
     return sample.getAtMs() == 0
         ? Optional.empty()
         : Optional.of(
@@ -113,7 +118,9 @@ public final class CopyLags {
 
   private void onRoute(Route route) {
     PartitionId partition = Routes.partition(route);
-    if (!partition.isData() || farNodes(route).isEmpty() || !Routes.names(route, host.node())) {
+    if (!partition.isData()
+        || LedTerms.farNodes(route).isEmpty()
+        || !Routes.names(route, host.node())) {
       watched.remove(partition);
       return;
     }
@@ -125,21 +132,10 @@ public final class CopyLags {
     }
   }
 
-  /** The nodes outside the leg's cluster that follow its log. */
-  private static List<Integer> farNodes(Route route) {
-    if (!route.hasPlanned() && !route.hasStandbys() && route.getFormerCount() == 0) {
-      return List.of();
-    }
-    return Stream.concat(
-            Stream.of(route.getPlanned(), route.getStandbys()), route.getFormerList().stream())
-        .filter(seats -> !seats.getCluster().equals(route.getLeg().getCluster()))
-        .flatMap(seats -> seats.getNodesList().stream())
-        .toList();
-  }
-
   private void sample() {
     var pass = new Pass();
-    Slices.run(host.scheduler(), List.copyOf(watched.keySet()).iterator(), pass::add, pass::end);
+    Slices.run(
+        host.scheduler(), List.copyOf(host.routes().all()).iterator(), pass::expect, pass::addAll);
   }
 
   private final class Pass {
@@ -150,9 +146,27 @@ public final class CopyLags {
     final long unseenMs = nowMs - sampledAtMs;
 
     final List<Notice> notices = new ArrayList<>();
+    final LedTerms expected = new LedTerms();
+    final LedTerms measured = new LedTerms();
+    final Map<PartitionId, Integer> leaders = new HashMap<>();
+    boolean isLagUnknown;
     long lagMs;
     double records;
     long completeUntilMs = wallClockMs - unseenMs;
+
+    void expect(Route route) {
+      expected.add(route);
+      Watched known = watched.get(Routes.partition(route));
+      if (known != null && route.getLeg().getCluster().equals(host.cluster())) {
+        known.vouched = LagSample.getDefaultInstance();
+      } else if (known != null) {
+        leaders.put(Routes.partition(route), route.getLeader());
+      }
+    }
+
+    void addAll() {
+      Slices.run(host.scheduler(), List.copyOf(watched.keySet()).iterator(), this::add, this::end);
+    }
 
     void add(PartitionId partition) {
       Replica replica = replicas.get(partition);
@@ -167,18 +181,36 @@ public final class CopyLags {
         known.term = replica.leadership();
         known.unconfirmed = new Unconfirmed();
       }
-      List<Integer> far = farNodes(replica.route());
-      if (known.term != null && !far.isEmpty()) {
+      keepLeadersSample(partition, known);
+      List<Integer> far = LedTerms.farNodes(replica.route());
+      if (known.term != null && known.term.isOpen() && !far.isEmpty()) {
+        // Without a quorum, another member may be taking writes.
+        if (known.term.hasQuorumThatStays()) {
+          measured.add(replica.route());
+        }
         addAsLeader(replica, known, far);
       } else if (Routes.isStandby(replica.route(), host.node())) {
-        addAsRelay(replica, known, far);
+        addAsRelay(replica, known);
         addHoles(replica, known);
+      }
+    }
+
+    void keepLeadersSample(PartitionId partition, Watched known) {
+      Integer leader = leaders.get(partition);
+      if (leader != null) {
+        LagSample sample = host.directory().lastNodeState(leader).getLag();
+        if (expected.areMeasuredIn(sample, leader)) {
+          known.vouched = sample;
+        }
       }
     }
 
     void addAsLeader(Replica replica, Watched known, List<Integer> far) {
       long index = confirmedBy(replica, far).max().orElse(-1);
       Unconfirmed.Lag lag = measure(replica, known, index);
+      if (!known.unconfirmed.hasConfirmedAny()) {
+        completeUntilMs = 0;
+      }
       if (lag == null) {
         return;
       }
@@ -199,8 +231,9 @@ public final class CopyLags {
           .ifPresent(relay -> notices.add(new Notice(replica.id(), known, relay, word)));
     }
 
-    void addAsRelay(Replica replica, Watched known, List<Integer> far) {
-      var _ = measure(replica, known, confirmedBy(replica, far).min().orElse(Long.MAX_VALUE));
+    void addAsRelay(Replica replica, Watched known) {
+      List<Integer> standbys = replica.route().getStandbys().getNodesList();
+      var _ = measure(replica, known, confirmedBy(replica, standbys).min().orElse(Long.MAX_VALUE));
     }
 
     /** Entries count from the sample after their own, by when a healthy link has confirmed them. */
@@ -209,6 +242,9 @@ public final class CopyLags {
       known.unconfirmed.confirm(confirmedIndex);
       Unconfirmed.Lag lag = known.unconfirmed.lag(confirmedIndex, endOffset).orElse(null);
       known.unconfirmed.mark(nowMs, replica.state().index(), endOffset);
+      known.unconfirmed.confirm(confirmedIndex);
+      isLagUnknown |=
+          replica.route().hasStandbys() && !known.unconfirmed.reachesBackTo(confirmedIndex);
       if (lag != null && replica.route().hasStandbys()) {
         lagMs = Math.max(lagMs, nowMs - lag.sinceMs());
         records += lag.records();
@@ -248,6 +284,8 @@ public final class CopyLags {
                   LagSample.newBuilder()
                       .setHoldLagMs(lagMs)
                       .setHoldLagRecords((long) Math.ceil(records))
+                      .setHoldLagUnknown(isLagUnknown)
+                      .setLedTerms(measured.digest(host.node()))
                       .setAtMs(wallClockMs)
                       .setCompleteUntilMs(completeUntilMs)));
       long periodMs = Math.clamp(watched.size() / REPLICAS_PER_MS, MIN_PERIOD_MS, MAX_PERIOD_MS);

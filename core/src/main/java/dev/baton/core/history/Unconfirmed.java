@@ -67,6 +67,11 @@ final class Unconfirmed {
         new Lag(next.fromMs() + (long) (done * (next.toMs() - next.fromMs())), endOffset - offset));
   }
 
+  /** Whether the marks reach back to a receiver at that index, and so show all of its lag. */
+  boolean reachesBackTo(long index) {
+    return confirmed != null && confirmed.index() <= index;
+  }
+
   /**
    * Whether the receiver has been seen to keep up. If not, it may lack more than the marks show.
    */

@@ -201,6 +201,11 @@ public final class Leadership {
     replica.flushSoon();
   }
 
+  /** Whether the term's first entry, and so all that it inherited, has committed. */
+  public boolean isOpen() {
+    return persistent.commitIndex() >= firstIndex;
+  }
+
   /** Runs the action once the term's first entry, and so all that it inherited, has committed. */
   public void whenOpen(Runnable action) {
     barriers.addFirst(

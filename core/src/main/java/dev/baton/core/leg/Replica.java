@@ -148,12 +148,10 @@ public final class Replica {
     return follower.hasCaughtUp();
   }
 
-  /** How far a node that this replica feeds has confirmed the log. Empty for any other. */
+  /** How far a node that this replica feeds has confirmed the log, or -1. Empty for any other. */
   public OptionalLong confirmedBy(int node) {
     Feed feed = feeds.to(node);
-    return feed == null || feed.storedIndex < 0
-        ? OptionalLong.empty()
-        : OptionalLong.of(feed.storedIndex);
+    return feed == null ? OptionalLong.empty() : OptionalLong.of(feed.storedIndex);
   }
 
   /** See {@link Feeds#withheldEntries}. */

@@ -105,9 +105,6 @@ public final class FeatureLevel {
   /** Kafka can be adopted with a client's credentials alone. */
   public static final int CLIENT_ADOPTION = 13;
 
-  /** A build that has it says how far its standbys are behind, at any level of the realm. */
-  public static final int STANDBY_LAGS = 13;
-
   /** A build that has it takes part in a plan's trials, at any level of the realm. */
   public static final int TRIALS = 13;
 

@@ -147,6 +147,77 @@ class AbandonStoriesTest extends Stories {
         .contains(restart ? "how far the copy was behind is not known" : "the copy was in step");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatNoLongerLeadsDoesNotVouchForTheStandbys(boolean restart) {
+    start(3, 3);
+    hold();
+    scenario.write(partition, 10);
+    scenario.runFor(2_000);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    wires.cut(realm.cluster(NEW), realm.cluster(OLD));
+    writeUnchecked("lost", 25);
+    long lostAtMs = realm.wallClockMs();
+    Machine last = leader();
+    realm.cluster(NEW).stream().filter(not(last::equals)).forEach(Machine::powerOff);
+    if (restart) {
+      last.kill();
+      last.start();
+    }
+    scenario.runFor(5_000);
+    wires.heal();
+    scenario.runFor(5_000);
+
+    assertThat(realm.machine(1).process().status().hold().unknownPartitions()).isOne();
+    last.powerOff();
+    assertThat(abandonThrough(realm.cluster(OLD), NEW))
+        .filteredOn(it -> it.partition().equals("orders-0"))
+        .singleElement()
+        .matches(it -> it.missed().keptUntilMs() < lostAtMs);
+  }
+
+  @Test
+  void standbysThatLagAreNeverInStepWhileTheLeaderChanges() {
+    start(3, 3);
+    hold();
+    scenario.write(partition, 10);
+    scenario.runFor(2_000);
+    Mend stuck =
+        wires.drop(
+            (_, to, it) -> isOurs(it) && it.hasAppend() && realm.machine(to).cluster().equals(OLD));
+    scenario.write(partition, 10);
+    scenario.runFor(5_000);
+    Machine former = leader();
+    former.kill();
+    former.start();
+
+    for (int ms = 0; ms < 8_000; ms += 100) {
+      scenario.runFor(100);
+      assertThat(realm.machine(1).process().status().hold().keepsUp()).as("at %d ms", ms).isFalse();
+    }
+    stuck.mend();
+    realm.cluster(NEW).forEach(Machine::kill);
+    realm.cluster(NEW).forEach(Machine::start);
+    scenario.runFor(1_000);
+    scenario.runUntil("in step", () -> realm.machine(1).process().status().hold().keepsUp());
+  }
+
+  @Test
+  void anIdleHoldIsKnownToBeInStepAgainAfterAnyNodeHasRestarted() {
+    start(3, 3);
+    hold();
+    scenario.write(partition, 10);
+    for (String cluster : List.of(OLD, NEW)) {
+      for (Machine machine : realm.cluster(cluster)) {
+        machine.kill();
+        scenario.runFor(3_000);
+        machine.start();
+        scenario.runFor(6_000);
+        assertThat(machine.process().status().hold().keepsUp()).as("%s", machine).isTrue();
+      }
+    }
+  }
+
   /** A snapshot brings its log up to date, and leaves the records before it to be copied. */
   @Test
   void aCopyThatLacksEarlierRecordsIsNotSaidToHaveAll() {
