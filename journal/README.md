@@ -57,17 +57,28 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Adopting a Kafka cluster](adopting-kafka.md): an envoy with no state, the pace of cuts, and what is missing.
 - [Which releases of Kafka are adopted](adopting-releases.md): faults on each line from 3.7 to 4.4.
 - [Adopting Kafka's logins](adopting-logins.md): mutual TLS, PLAIN and OAuth, and a check that needs no node.
+- [Adopting Kafka as a client](adopting-as-a-client.md): forwarding, the cut and writing back, with their crash stories.
+- [Polling a source](polling-a-source.md): a view of Kafka with no metadata log.
+- [Fencing a source](fencing-a-source.md): ACLs against direct writers, and a group that lives on one side.
 - [Adopting Kafka's groups](adopting-groups.md): lock first and keep no state, and a wrong answer on Kafka 3.9.
 - [What clients see of an adoption](adopting-clients.md): a missed 3 s, returns in groups, and why one asynchronous commit must fail.
 - [Adopting a partition from Kafka](adopting-a-partition.md): the proof, the tail and the lock, and a fault at each step.
 - [Busy loops and cold targets](busy-loops-and-cold-targets.md): waits from loops that wake too often, and from fresh JVMs.
 - [The history copy](copy-rate.md): where its time goes.
 - [Pacing background work](background-pace.md) by the queues at the loop, the disk and the link.
+- [The link between regions](regions.md): one limit for all nodes, and history that crosses once.
+- [A plan that measures](a-plan-that-measures.md): trying the link and the disks, and the time that follows.
+- [The lag of a hold](lag-of-a-hold.md): what the status and `abandon` can know of standbys.
+- [History written once](history-written-once.md), and checked once.
+- [80 TB](eighty-terabytes.md): its counts at a thousandth of the size, and its rates.
 - [One queue of handoffs](one-queue-of-handoffs.md): windows and priorities in place of nine paces.
 
 ## Faults
 
 - [Slow nodes](slow-nodes.md): finding a node that runs but makes others wait, and working round it.
+- [Shedding leads](shedding-leads.md): a node that falls behind acts by itself, and two forms that did harm.
+- [The room of a loop](room-of-a-loop.md): why the share of time with work misleads.
+- [Moves round weak nodes](moves-round-weak-nodes.md), and on one machine.
 - [Silent nodes](silent-nodes.md): freeing the clients of a frozen node.
 - [Heirs and drains](heirs-and-drains.md): placement, and the waits of restarts and moves on real machines.
 - [Admission on an overloaded node](admission.md): bounding the work that clients hand to the protocol loop.
@@ -101,6 +112,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [Where the time goes](where-the-time-goes.md): a move of Northwind on 225 machines, beside its limit.
 - [The new flow control on real machines](the-new-flow-control-on-real-machines.md): `tenth` with credit, spare room and one queue.
+- [Northwind on real machines](northwind-on-real-machines.md): the timetable at 900,000 a second, on hosts that lose their cores.
+- [Room on the protocol loop](room-on-the-protocol-loop.md): a thread for peers, and what did not help.
 - [Replicating by the link](replicating-by-the-link.md): the protocol loop's profile, and what a new layout gained.
 - [Allocating less](allocating-less.md): what a message still makes on the heap.
 - [The protocol loop goes first](thread-priorities.md): nice values for a node's other threads.
