@@ -84,6 +84,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A full member that compaction had left out stayed full, or gave up its copy](left-out-member-stays-full.md)
 - [A full member that had missed no record made its partition renew without end](full-member-renews-for-ever.md)
 - [A full segment that was cut short counted as a copy for up to a week](cut-segment-counts-as-a-copy.md)
+- [A group skipped records when its commit crossed to a log that differed](commit-crosses-differing-logs.md)
 - [A group whose offsets had been deleted was never swept](emptied-group-never-swept.md)
 - [A group with an odd id halted its coordinator at every sweep](unwritable-group-halts-every-sweep.md)
 - [A halting upgrade killed its restart command](halt-kills-restart-command.md)
@@ -119,6 +120,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A lost disk replaced the records of a partition that was added again](regrown-partition-loses-records.md)
 - [A lost disk that turned up halted on a topic whose deletion a recovery had lost](found-disk-refuses-deleted-topic.md)
 - [A lost disk that turned up made every write need all replicas](found-disk-stops-writes.md)
+- [A lower retention on Kafka emptied a topic that was cut](kafkas-retention-empties-cut-topic.md)
 - [A member that was slow to begin could be given a namesake's start](slow-member-gets-namesakes-start.md)
 - [A member's assignors were not counted](assignors-uncounted.md)
 - [A member's heartbeats and commits locked each other out after a move](move-starves-franz-go-commits.md)
@@ -132,6 +134,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A move rebalances a Java group with `client.rack`](move-rebalances-rack-consumers.md)
 - [A move reordered a producer that was seconds behind](recompression-reorders-in-move.md)
 - [A move reordered producers that were 35 ms away](distant-producers-reorder.md)
+- [A move round a full target stopped for good at another's heap](full-target-fills-anothers-heap.md)
 - [A move that waited for a drained target held up a decommission on its source](waiting-move-holds-decommission.md)
 - [A move to a small cluster stopped writes, and `status` called nothing unavailable](move-below-min-isr-called-available.md)
 - [A move took a later topic to a cluster that could not write to it](move-takes-topic-it-cannot-write.md)
@@ -152,6 +155,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A node that woke from a pause deleted a recreated topic](late-topic-deletion.md)
 - [A node that woke from a pause undid `move back`](late-admin-request.md)
 - [A node whose links timed out reordered and doubled plain batches](stalled-node-reorders-plain-batches.md)
+- [A node whose protocol loop had stalled took its peers for crashed](stalled-loop-finishes-handshakes.md)
 - [A node with an empty disk killed the nodes that filled it](new-disk-kills-its-teachers.md)
 - [A node with an old catalog said that a deleted topic already exists](deleted-topic-already-exists.md)
 - [A node's own stall closed clients as too slow](node-stall-closes-large-request.md)
@@ -168,6 +172,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A paused move halted an upgrade of its target](paused-move-halts-upgrade.md)
 - [A paused move left the target's own records unrepaired](paused-move-left-new-records-unrepaired.md)
 - [A paused move never made up for a lost source disk](pause-stops-repair-after-restart.md)
+- [A plain batch overtook earlier ones when its leader lost the lead and got it back](plain-batch-overtakes-at-returned-leader.md)
 - [A plain batch with another producer's id shut that producer out](borrowed-id-fences-other-producer.md)
 - [A plan named one of three applications at risk](plan-names-one-producer.md)
 - [A planned move doubled the messages of a paused kafka-python producer](paused-kafka-python-doubles-in-move.md)
@@ -257,6 +262,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A topic that Kafka had compacted was never compacted again](adopted-topic-never-compacts.md)
 - [A topic that `recover` had forgotten started again at offset 0](forgotten-topic-reuses-offsets.md)
 - [A topic that was created during a later wave of a hold had no standbys](hold-misses-topic-of-partial-wave.md)
+- [A trained build crashed on older processors](cache-crashes-older-processors.md)
 - [A transaction could not commit the offsets of over 101 partitions of a topic](transaction-cannot-commit-102-offsets.md)
 - [A transaction's scheduled messages came out of order](transaction-reorders-scheduled.md)
 - [A transactional producer that first wrote after the cut could hang](late-transaction-hangs-in-adoption.md)
@@ -304,6 +310,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [After any restart of a cluster, a copied offset sent Java 4 back](old-restart-rewinds-foreign-epoch.md)
 - [After kafkajs's setOffsets, a group read its other partitions again at each stop](kafkajs-set-offsets-rereads-all.md)
 - [After one large record, a link's queue took a hundred times its size](large-record-inflates-link-buffers.md)
+- [After one outage of Kafka, no group moved again](groups-never-find-kafka-again.md)
 - [After one send has timed out, Java can store the next batches twice](late-error-doubles-java.md)
 - [After the release, consumers that Kafka had admitted could never join](release-shuts-out-consumers.md)
 - [All budgets together exceeded a heap of 128 MiB](budgets-exceed-tiny-heap.md)
@@ -349,6 +356,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Behind two signposts, a denied host got in after a network fault](signpost-chain-hides-address.md)
 - [Broken links stopped a move where no source member reached every target](several-links-stop-move.md)
 - [Certificate checks skipped the admin host](certificate-without-admin-host.md)
+- [Changes of ACLs that met the fence were lost](acl-change-meets-the-fence.md)
 - [Changes of users and ACLs went unrecorded, and a viewer could load the disks](unaudited-access-and-viewers-rate.md)
 - [Changes that were relayed to Kafka were not audited](adoption-leaves-no-audit.md)
 - [Clients that asked for the same change at once were refused](same-change-crowd-refused.md)
@@ -366,6 +374,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Deleted values outlived the maximum lag by the whole minimum lag](max-lag-adds-min-lag.md)
 - [Deleting `origin` made a folder that was ever restored a lost disk](second-copy-loses-restore-id.md)
 - [Deleting a credential gave PLAIN the replaced password back](password-comes-back-to-plain.md)
+- [Deleting a held topic on Kafka erased its commits on Baton](deletion-on-kafka-erases-commits.md)
 - [Deleting a small topic freed nothing on a full disk](packs-delete-frees-nothing.md)
 - [Deleting a small topic of large batches freed nothing on a full disk, and a larger one could cost space](references-free-too-little.md)
 - [Deleting offsets failed in a planned move](offset-delete-fails-in-move.md)
@@ -395,6 +404,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Kills in mid-move stall writes for tens of seconds](kills-in-a-move-stall-writes.md)
 - [Large batches ran through a small disk's reserve](large-batches-overrun-reserve.md)
 - [Large scheduled messages that fell due behind small ones killed one leader after another](small-then-large-scheduled-kill-leaders.md)
+- [Leaving Baton brought deleted records back](leaving-revives-deleted-records.md)
 - [Listing what abandon would do deleted the last copy](plain-abandon-deletes-last-copy.md)
 - [Listing what recover would do deleted the best copy](plain-recover-deletes-last-copy.md)
 - [Look-ups by time killed every node](offsets-for-times-fills-heap.md)
@@ -485,6 +495,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Signposts sent a recovery from backups in a circle](signposts-block-recover-from-backup.md)
 - [Skipped sequences filled the heap](sequence-gaps-fill-heap.md)
 - [Small segments broke the way back to Kafka](small-segments-break-way-back.md)
+- [Standbys of a partition without a leader were called in step](leaderless-hold-called-in-step.md)
 - [Status did not say why `read_committed` consumers waited](status-hides-stuck-transaction.md)
 - [Status said that all was well while a member lagged](lagging-member-not-degraded.md)
 - [Steady creation of topics starved `decommission` and `retire`](busy-catalog-starves-removal.md)
@@ -511,6 +522,8 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [The report calls a topic damaged once its compaction is off](report-fails-once-compaction-is-off.md)
 - [The retry of a stored batch was called not stored](stored-retry-called-not-stored.md)
 - [The simulator said that a recovery gave up a record that a surviving disk had](check-owed-a-record-that-lost-disks-had-cleaned.md)
+- [The simulator went beyond the fault bound, and demanded a recovery](second-victim-before-repair.md)
+- [The status said that lagging standbys took all writes](standby-lag-invisible.md)
 - [The sweep could delete a group whose offsets were on partitions that it did not know](sweep-misses-new-partitions.md)
 - [The timer of a rebalance that was long over evicted a group's members](stale-rebalance-timer-evicts.md)
 - [The wide run's limit on links was met by luck](wide-run-limit-passed-by-luck.md)
