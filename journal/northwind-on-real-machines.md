@@ -46,8 +46,8 @@ Runs 2 and 5 were checked to their ends, with no violation, failed send or rebal
 2. **A healthy node has room.** One of 6 cores carried 25,000 writes a second at a mean wait of 90 ms. At 28,000 its network was full, and its producers queued for 20 s while it saw waits of 70 ms.
 3. **The load's hosts are weak too.** Run 5's worst waits were all on one that lost 67% of its cores, and sent up to 2 s late. Such a host's tunnel also drops packets.
 4. **Two neighbours can weaken together.** Run 5's 10.5 s began at second 47, when 1011 lost 40% of its cores and shed to 1012. Four seconds later 1012 lost as much, and took 8 s to be rid of its 620 leads.
-5. **A move's end waited for weak targets.** In run 2, nine tenths had moved after 140 s. Run 5 [placed round them](moves-round-weak-nodes.md).
-6. **The way back does not end.** It returns everything to sixty nodes, of which a sixth are weak. After 450 s, 545 partitions had not gone and 871 were copying, at 93 MB/s for the realm. Standbys were 142 s behind, waits reached 25 s on healthy load hosts, and there were 2,614 elections. None of that was traced.
+5. **A move's end waited for weak targets.** In run 2, nine tenths had moved after 150 s. Run 5 [placed round them](moves-round-weak-nodes.md).
+6. **The way back does not end.** It returns everything to sixty nodes, of which a sixth are weak. After 450 s, 545 partitions had not gone and 871 were copying, at 93 MB/s for the realm. Standbys were 142 s behind, waits reached 25 s on healthy load hosts, and there were 2,614 elections and over 2,000 snapshots a second. None of that was traced.
 7. **The peers' thread**, on every other node in run 3, took the protocol loop from 64 to 56% on sources and from 56 to 45% on targets, at the same total CPU.
 8. **Nearly half of the segments that a node sends to clients are bare acknowledgements**, on one target whose answers took over 40 ms. Linux delays them no longer than that.
 
@@ -55,7 +55,7 @@ The forward move with its faults, `retire` and the upgrade have not run at the f
 
 ## Twelve nodes
 
-At 180,000 a second, a real-time process took a share of every core of some nodes for 20 s. Four more were weak by themselves. With 45% taken, a node shed 300 leads in a second, and writes waited 1.2 s, or 2.2 s with two such nodes.
+At 180,000 a second, a real-time process took a share of every core of some nodes for 20 s. Four more were weak by themselves. With 45% taken, a node shed 300 leads in a second, and writes waited 2.4 s, or 2.2 s with two such nodes.
 With 60% taken it shed nothing and they waited 4.4 s, since peers that had lately shed could not be heirs. They now can.
 
 ## Our own mistakes

@@ -25,7 +25,7 @@ The model passed every form. Each of the first two was worse on 150 machines tha
 |---|---|---|
 | By the longest wait. Spared for a minute, also as an heir. Offers withdrawn after 1 s | 55 of 60 cold nodes shed in the warm-up, so none could be an heir. A weak leader's laps took longer than its offers lasted. It kept 574 leads for a minute, and writes waited 47 s | Seal after one lap, wait 5 s, and shed only while half of the peers have room |
 | The same with those changes | Among twelve machines, one that lost 45% of its cores shed 300 leads in a second. Among sixty, writes that were held or forwarded set off the next shedding, 1.5 times a second. Strong nodes came to lead 1,100 and said that they had room, while their producers queued for 20 s on a full network | The mean wait, and a limit on an heir's share |
-| As above | A quarter as many sheddings, and no node led over 700. See [the runs](northwind-on-real-machines.md) | |
+| As above | A fifth to a half as many sheddings, and until the way back no node led over 700. See [the runs](northwind-on-real-machines.md) | |
 
 The limit is a trade. With 1.5 shares the model's small `weak-hosts` waited 3.1, 2.4 and 2.4 s, with 1.75 it waited 2.0, 2.0 and 2.1, and with 3 it waited 2.4, 2.2 and 2.6.
 The whole scenario, in which three more nodes then weaken, waited 3.7 and 4.6 s with 1.5 shares, 3.9 and 4.5 with 1.8, and 2.4 and 2.8 with 3. The model's heirs have no hidden queue.
