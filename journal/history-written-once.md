@@ -28,21 +28,20 @@ Earlier builds would overlook the segments, so they wait for level 13. Until the
 
 ## What is checked, and when
 
-A check still reads the files after a sync, and compares the digest of the log. Three things changed.
+A check still reads the files after a sync, and compares the digest of the log. Two things changed.
 
 | Change | Reads from the disk that it saves, for a byte on the target |
 |---|---|
 | Chunks are flushed and checked four at a time as they fill (`TrailingChecks`). A check in a copy that comes first counts for the release | 1, or 2 with `--copy-first` |
 | The leader names each chunk that it has checked, and its followers copy that at once | 2/3. It does not apply to `--copy-first` |
-| A member that stays checks nothing if a new one replaces each that leaves (`ReleaseChecks`) | 2, when a node is replaced |
 
-**The rule of a release** is now that each copy which goes has first been replaced by one that is synced and checked. So good copies never get fewer.
-What is given up is a side effect: replacing a node used to scrub its neighbours. The simulator's `ReleasedHistoryIsRight` excuses a bad batch at a member that stays in just that case.
+**Every member checks before a release,** also one that stays. Excusing it when a new member replaces each that leaves saved 2 reads for a byte, and good copies never got fewer.
+It was taken back, as a [bad copy then outlived the release](bugs/release-passes-over-a-member-that-stays.md).
 
-| Other ways for a member that stays | Why not |
+| Other ways to spare a member that stays | Why not |
 |---|---|
 | It checks only what it has copied | After two seals in a row, all three could take themselves for members that stay |
-| The leader counts checked reports, and asks for more | A new message and a level, for the rare cases in which all now check |
+| The leader counts checked reports, and asks for more | A new message and a level |
 | A scrub's checks count | No gain for a week after each restart, and 24 MB of heap |
 
 **Damage that comes after a chunk's check** is left to the scrub, as it always was. But the time from the check to the release now includes the rest of the copy.

@@ -64,7 +64,6 @@ public final class HistoryRepair {
   }
 
   private static final class Progress {
-    final ReleaseChecks checks;
     boolean busy;
 
     /** The leg for which the history was last found durable and whole. */
@@ -103,10 +102,6 @@ public final class HistoryRepair {
     @Nullable PartitionState reclaimedFor;
 
     int failures;
-
-    Progress(int node) {
-      checks = new ReleaseChecks(node);
-    }
   }
 
   private final Host host;
@@ -206,7 +201,6 @@ public final class HistoryRepair {
       state.verified.removeIf(piece -> !verifier.isHeld(piece));
     }
     Route route = replica.route();
-    state.checks.onRoute(route);
     if (route.getUnreleased() && state.reportedInLeg == leg && state.heldInLeg != leg) {
       report(replica, Releases.NO_LEG);
     }
@@ -330,7 +324,7 @@ public final class HistoryRepair {
   }
 
   private Progress progressOf(Replica replica) {
-    return progress.computeIfAbsent(replica.id(), _ -> new Progress(host.node()));
+    return progress.computeIfAbsent(replica.id(), _ -> new Progress());
   }
 
   /** Starts a step, and returns the action that ends it. */
@@ -416,7 +410,7 @@ public final class HistoryRepair {
     // An open chunk is another piece with each batch that joins it.
     state.unchecked.removeIf(piece -> !verifier.isHeld(piece));
     pieces(replica)
-        .filter(piece -> !verifier.isHeld(piece) && !state.checks.cover(replica, piece))
+        .filter(piece -> !verifier.isHeld(piece) && !ReleaseChecks.cover(replica, piece))
         .forEach(state.unchecked::add);
   }
 
@@ -454,7 +448,7 @@ public final class HistoryRepair {
 
   /** When a seat goes back, the members need not read what its stand-in never had. */
   private void confirm(Replica replica, Progress state, Runnable done) {
-    if (pieces(replica).noneMatch(piece -> state.checks.cover(replica, piece))) {
+    if (pieces(replica).noneMatch(piece -> ReleaseChecks.cover(replica, piece))) {
       confirm(replica, state, 0, done);
       return;
     }
@@ -475,7 +469,7 @@ public final class HistoryRepair {
     long leg = replica.route().getLeg().getNumber();
     List<Piece> due =
         pieces(replica)
-            .filter(piece -> state.checks.cover(replica, piece))
+            .filter(piece -> ReleaseChecks.cover(replica, piece))
             .filter(piece -> !piece.key().equals(replica.id()) || piece.endOffset() > checkFrom)
             .toList();
     state.verified.retainAll(pieces(replica).collect(Collectors.toSet()));

@@ -31,7 +31,7 @@ class ReleaseStoriesTest extends MaintenanceStories {
   private final List<Integer> steps = new ArrayList<>();
 
   @Test
-  void whenAMemberIsReplacedOnlyItsSuccessorReadsTheHistoryBack() {
+  void whenAMemberIsReplacedEveryMemberReadsTheHistoryBack() {
     start(4, 0);
     seat(1, 2, 3);
     writeChunks(2);
@@ -41,7 +41,20 @@ class ReleaseStoriesTest extends MaintenanceStories {
     seat(2, 3, successor.id());
 
     assertThat(count(Event.DIGEST_MISMATCH)).isPositive();
-    assertThat(steps.stream().filter(it -> it > 0)).containsOnly(successor.id());
+    assertThat(steps.stream().filter(it -> it > 0)).containsOnly(2, 3, successor.id());
+  }
+
+  @Test
+  void aMemberThatStaysMendsItsCopyBeforeAReplacedOneGoes() {
+    start(4, 0);
+    seat(1, 2, 3);
+    realm.machine(leader().id() == 2 ? 3 : 2).drive().garbleNext(partition::equals);
+    writeChunks(2);
+    assertThat(count(Event.DIGEST_MISMATCH)).isZero();
+
+    seat(2, 3, 4);
+
+    assertThat(count(Event.DIGEST_MISMATCH)).isPositive();
   }
 
   @Test

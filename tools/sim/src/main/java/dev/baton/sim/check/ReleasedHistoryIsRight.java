@@ -23,8 +23,7 @@ import java.util.Set;
  * Seal. A store frees expired and compacted batches only later, and those are no history. The one
  * exception is a stand-in that has not stored that batch, and so takes no copy away. It had a lent
  * seat, or else it has had one only since the last Release, goes alone, and the batch is a plain
- * one. A member that stays need not have checked if a new one replaces each that goes, as the good
- * copies then get no fewer.
+ * one.
  */
 final class ReleasedHistoryIsRight implements Witness {
   private record Copy(Member holder, PartitionId key, long offset) {}
@@ -124,18 +123,11 @@ final class ReleasedHistoryIsRight implements Witness {
         copy.offset > chain.lastOffsetsAtSeal.getOrDefault(copy.key, -1L)
             || !isRetained(chain, copy)
             || !chain.leg.getMembersList().contains(copy.holder)
-            || staysBesideSuccessors(chain, copy)
             || chain.keepers.stream().allMatch(node -> stoodInWithout(chain, node, copy)),
         this,
         () ->
             "nodes %s were let go while node %d had a garbled batch of %s at %d"
                 .formatted(chain.keepers, copy.holder.getNode(), copy.key, copy.offset));
-  }
-
-  private static boolean staysBesideSuccessors(Chain chain, Copy copy) {
-    List<Integer> successors =
-        Routes.nodes(chain.leg).stream().filter(chain.seatedSinceRelease::contains).toList();
-    return !successors.contains(copy.holder.getNode()) && successors.size() >= chain.keepers.size();
   }
 
   private static boolean isRetained(Chain chain, Copy copy) {
