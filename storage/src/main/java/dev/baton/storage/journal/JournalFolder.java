@@ -203,7 +203,7 @@ final class JournalFolder {
   private void free(String name, boolean hasRoomToReuse) throws IOException {
     try (DiskFile file = folder.open(name)) {
       lastWasKept = folder.hasOtherNames(name);
-      if (hasRoomToReuse && !lastWasKept) {
+      if (hasRoomToReuse && !lastWasKept && isWorthItsRoom(file)) {
         file.truncate(fullFileBytes);
         recycled.add(name);
         return;
@@ -212,6 +212,14 @@ final class JournalFolder {
       // It was deleted from outside.
     }
     folder.delete(name);
+  }
+
+  /**
+   * One of the first, small files grows when it is reused, while full ones wait for their turn.
+   * Where there is room it stays even so, as a live backup may need its records.
+   */
+  private boolean isWorthItsRoom(DiskFile file) throws IOException {
+    return file.size() >= fullFileBytes || !folder.space().isShortForMerges();
   }
 
   /** Only the count of its names keeps a file from being reused, so the link must show in that. */
