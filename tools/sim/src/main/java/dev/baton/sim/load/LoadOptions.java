@@ -113,6 +113,9 @@ final class LoadOptions {
   @Option(names = "--copy-first", description = "The move copies history before each handoff.")
   boolean copyFirst;
 
+  @Option(names = "--copy-after", description = "It hands off first, even over a distant link.")
+  boolean copyAfter;
+
   @Option(
       names = "--storm",
       paramLabel = "S",

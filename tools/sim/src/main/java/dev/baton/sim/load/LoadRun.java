@@ -157,7 +157,19 @@ final class LoadRun {
     boolean hold = options.hold || options.back;
     var request =
         new MoveRequest(
-            OLD, NEW, List.of(), List.of(), 0, 0, 0, options.copyFirst, hold, List.of());
+            OLD,
+            NEW,
+            List.of(),
+            List.of(),
+            0,
+            0,
+            0,
+            options.copyFirst,
+            hold,
+            List.of(),
+            0,
+            0,
+            options.copyAfter);
     Consumer<Reply> done =
         reply -> {
           disturbances.note(
