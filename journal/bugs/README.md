@@ -201,6 +201,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A refused batch was stored, and shut out another user's transactional id](refused-batch-fences-other-transaction.md)
 - [A regular expression within all limits halted most nodes](empty-groups-regex-halts-nodes.md)
 - [A relay kept an assignment for ever](assignment-never-withdrawn.md)
+- [A release passed over a bad copy at a member that stayed](release-passes-over-a-member-that-stays.md)
 - [A release trusted checks that were skipped, or that no longer stood](release-trusts-skipped-checks.md)
 - [A removed user's block stopped a move, with a remedy that failed](removed-users-block-stops-move.md)
 - [A renewed node vouched for records that nobody had checked](renewed-node-vouches-unchecked.md)
