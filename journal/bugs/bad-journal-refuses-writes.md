@@ -11,6 +11,7 @@ rewritten only once half of it had gone or the disk was low. From there, the mer
 **Fix.** Under twice the reserve, a store that is set aside rewrites its emptiest packs at full speed, and the next
 chunk waits for that. It waits at most 30 s, since retention can keep such a store busy for good.
 There the new journal also deletes its first, small files. Reused, they grew while full ones waited for their turn, which took 19 kB more in the simulator.
+It keeps one that is the only file for reuse. Without that, a full member's release never came in one story, which was not traced further.
 
 **Cost.** Under twice the reserve, a chunk takes about 2 s. 330 MB in 10 partitions came back in 45 s, and small
 chunks came four times as slowly as before.

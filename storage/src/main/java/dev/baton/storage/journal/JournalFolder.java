@@ -216,10 +216,11 @@ final class JournalFolder {
 
   /**
    * One of the first, small files grows when it is reused, while full ones wait for their turn.
-   * Where there is room it stays even so, as a live backup may need its records.
+   * Where there is room it stays even so, as a live backup may need its records. So does the only
+   * one for reuse, as a copy would take the room that the journal soon needs again.
    */
   private boolean isWorthItsRoom(DiskFile file) throws IOException {
-    return file.size() >= fullFileBytes || !folder.space().isShortForMerges();
+    return file.size() >= fullFileBytes || recycled.isEmpty() || !folder.space().isShortForMerges();
   }
 
   /** Only the count of its names keeps a file from being reused, so the link must show in that. */
