@@ -4,7 +4,7 @@
 
   <groupId>dev.baton</groupId>
   <artifactId>baton</artifactId>
-  <version>0.11.0</version>
+  <version>0.12.0</version>
   <packaging>pom</packaging>
   <description>A Kafka-protocol broker that moves live partitions between clusters.</description>
 

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.baton</groupId>
     <artifactId>baton</artifactId>
-    <version>0.11.0</version>
+    <version>0.12.0</version>
   </parent>
   <artifactId>baton-adopt</artifactId>
   <description>Takes over a live Apache Kafka cluster, by joining it as brokers.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.baton</groupId>
     <artifactId>baton</artifactId>
-    <version>0.11.0</version>
+    <version>0.12.0</version>
   </parent>
   <artifactId>baton-control</artifactId>
   <description>The control plane: placement, moves, upgrades and recovery, with no I/O.</description>

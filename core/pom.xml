@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.baton</groupId>
     <artifactId>baton</artifactId>
-    <version>0.11.0</version>
+    <version>0.12.0</version>
   </parent>
   <artifactId>baton-core</artifactId>
   <description>The data plane: legs, the handoff, partition state and history, with no I/O.</description>

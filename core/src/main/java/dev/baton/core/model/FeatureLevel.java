@@ -111,7 +111,7 @@ public final class FeatureLevel {
   /** Every node keeps within a move's limit on the link between its clusters. */
   public static final int LINK_LIMIT = 13;
 
-  public static final int LATEST = 13;
+  public static final int LATEST = 14;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
   public static final int OLDEST = CLUSTER_LEASES;
