@@ -52,6 +52,11 @@ final class Feed {
   /** The entries after this index may be in flight, or needed again. */
   long windowStart;
 
+  /** While the log is short of room: an entry that the receiver has lacked since that time. */
+  long owedIndex;
+
+  long owedSinceMs;
+
   /** The receiver should be asked for an Ack even if there is nothing new. */
   boolean prompted = true;
 

@@ -32,7 +32,7 @@ final class FeedCredit {
   private static final long MAX_LAG_MS = 5_000;
 
   /** A member that is sent entries later than this would hold up writes if the quorum needed it. */
-  private static final long LONG_LAP_MS = 1_000;
+  static final long LONG_LAP_MS = 1_000;
 
   private FeedCredit() {}
 

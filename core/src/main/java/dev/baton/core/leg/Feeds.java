@@ -39,9 +39,6 @@ final class Feeds {
   /** A follower that still has consumers says so again well within this. */
   private static final long READERS_MS = 2_000;
 
-  /** The rest of the room for committed entries is for members, which no other must cost. */
-  private static final double BACKGROUND_SHARE = 0.25;
-
   private static final long REST_AFTER_DAMAGE_MS = 100;
 
   // After sending a former member or a standby less than this, a leader lets entries gather.
@@ -422,8 +419,8 @@ final class Feeds {
     long settled = term != 0 ? persistent.commitIndex() : replica.follower().settledIndex();
     for (int i = 0; i < feeds.size(); i++) {
       Feed feed = feeds.get(i);
-      if (!feed.isLeftBehind && !(feed.isBackground && replica.keepsOver(BACKGROUND_SHARE))) {
-        settled = Math.min(settled, feed.windowStart);
+      if (feed.windowStart < settled && LogRoom.keepsFor(replica, feed)) {
+        settled = feed.windowStart;
       }
     }
     settledIndex = Math.min(settled, persistent.commitIndex());

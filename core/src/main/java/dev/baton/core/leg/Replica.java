@@ -35,12 +35,6 @@ import org.jspecify.annotations.Nullable;
  * restores a blank disk.
  */
 public final class Replica {
-  /** Bounds the committed entries kept for slow receivers, which otherwise get a snapshot. */
-  private static final long MAX_KEPT_BYTES = 32 << 20;
-
-  private static final long MAX_KEPT_BYTES_ON_NODE = 256 << 20;
-  private static final long MIN_KEPT_BYTES_ON_NODE = 16 << 20;
-
   private static final long USE_NOTED_MS = 1_000;
 
   private final Replicas replicas;
@@ -593,12 +587,8 @@ public final class Replica {
     return election;
   }
 
-  /** Whether the entries in memory take more than this share of the room for them. */
-  boolean keepsOver(double share) {
-    Log log = persistent.log();
-    long onNode = Math.clamp(host.heapBytes() / 6, MIN_KEPT_BYTES_ON_NODE, MAX_KEPT_BYTES_ON_NODE);
-    return replicas.entryBytes() > share * host.scheduler().scale().ofTraffic(onNode)
-        || log.bytes(log.baseIndex(), persistent.commitIndex()) > share * MAX_KEPT_BYTES;
+  long entryBytesOnNode() {
+    return replicas.entryBytes();
   }
 
   boolean isHistoryWhole() {
@@ -686,7 +676,7 @@ public final class Replica {
 
   private void forgetSettledEntries() {
     Log log = persistent.log();
-    long unneeded = keepsOver(1) ? persistent.commitIndex() : feeds.settledIndex();
+    long unneeded = LogRoom.isFull(this) ? persistent.commitIndex() : feeds.settledIndex();
     log.forgetThrough(
         ReplicationTargets.isEveryone(id)
             ? relaySettings().beforeTail(log, unneeded, persistent.commitIndex())

@@ -24,6 +24,7 @@ import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -157,6 +158,30 @@ class HoldStoriesTest extends OperatorStories {
     scenario.runFor(2_000);
 
     assertThat(count(Event.SNAPSHOT_INSTALLED)).isEqualTo(snapshots);
+  }
+
+  /** What a node keeps for one laggard used to count against all of its standbys. */
+  @Test
+  void aLaggingMemberCostsTheStandbysOfOtherPartitionsNothing() {
+    start(Layout.roomy(3, 3), 12, it -> it.limitHeap(128 << 20));
+    finish(start(held(0)));
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    PartitionId other =
+        IntStream.range(1, 12)
+            .mapToObj(index -> new PartitionId(partition.topic(), index))
+            .filter(it -> scenario.leader(it).equals(leader()))
+            .findFirst()
+            .orElseThrow();
+    int laggard = follower(0).id();
+    wires.drop((from, _, message) -> from == laggard && isOurs(message) && message.hasAck());
+    writeMegabytes(7);
+    long snapshots = count(Event.SNAPSHOT_INSTALLED);
+
+    scenario.write(other, 200);
+    scenario.runFor(500);
+
+    assertThat(count(Event.SNAPSHOT_INSTALLED)).isEqualTo(snapshots);
+    assertThat(count(Event.LEFT_BEHIND)).isZero();
   }
 
   @Test
