@@ -63,3 +63,9 @@ With 60% taken it shed nothing and they waited 4.4 s, since peers that had latel
 - Two forms of shedding went to 150 machines on the model's word. The run on twelve cost a twentieth as much, and should have come first.
 - Run 2's limit was again about 10 s too short.
 - Starting 200 machines and copying the build to them costs 80 core-hours each time.
+
+## The way back, traced
+
+**Question.** Why did the way back not end? By arithmetic, a few weak standbys fill a quarter of every leader's log within 8 s, and all standbys then lost their entries. That is mended.
+The model's way back ends either way, and no process on one machine loses its network's cores. Does it now end on real machines, and what does it wait for?
+Twelve sources, of which two are made weak, are the fewest at which most partitions have no weak standby.
