@@ -1,5 +1,7 @@
 package dev.baton.groups;
 
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.request.AnswerRoom;
 import java.util.ArrayDeque;
@@ -18,7 +20,7 @@ public final class AnswerRooms {
   }
 
   private static final int SMALL_BYTES = 32 << 10;
-  private static final int MEDIUM_BYTES = 1 << 20;
+  private static final int MEDIUM_BYTES = HeapShare.MEDIUM_GROUP_ANSWERS.unitBytes();
 
   /** The rooms of one size. A connection waits for at most one. */
   private static final class Turns {
@@ -31,14 +33,14 @@ public final class AnswerRooms {
   }
 
   private final Scheduler scheduler;
-  private final long heapBytes;
+  private final MemoryPlan memory;
   private final Turns medium;
   private final Turns large = new Turns(1);
 
-  public AnswerRooms(Scheduler scheduler, long heapBytes) {
+  public AnswerRooms(Scheduler scheduler, MemoryPlan memory) {
     this.scheduler = scheduler;
-    this.heapBytes = heapBytes;
-    medium = new Turns(Math.max(1, heapBytes / 64 / MEDIUM_BYTES));
+    this.memory = memory;
+    medium = new Turns(memory.limit(HeapShare.MEDIUM_GROUP_ANSWERS));
   }
 
   /** Any thread may ask. */
@@ -48,11 +50,12 @@ public final class AnswerRooms {
 
   /** Gives a room that is not small, now or later. It must be {@linkplain #release released}. */
   public void take(Size size, Consumer<AnswerRoom> then) {
-    // A shard's groups take at most a 32nd of the heap.
+    long largeBytes = memory.limit(HeapShare.LARGE_GROUP_ANSWER);
+    // A shard's groups take at most a quarter of that.
     AnswerRoom room =
         size == Size.MEDIUM
             ? new AnswerRoom(MEDIUM_BYTES, MEDIUM_BYTES)
-            : new AnswerRoom(heapBytes / 8, Math.clamp(heapBytes / 32, 1, 128 << 20));
+            : new AnswerRoom(largeBytes, Math.clamp(largeBytes / 4, 1, 128 << 20));
     Turns turns = turnsOf(size);
     if (turns.free > 0) {
       turns.free--;

@@ -2,6 +2,7 @@ package dev.baton.kafka;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Gather;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.core.proto.Request;
@@ -79,13 +80,13 @@ public final class KafkaService implements AutoCloseable {
     all.addAll(loops.accepting());
     all.add(protocolLoop);
     stalls = new Stalls(all, platform.bootNanos(), broker.scheduler()::lostMs);
-    var roster = new Roster(Runtime.getRuntime().maxMemory());
+    var roster = new Roster(MemoryPlan.OF_THIS_PROCESS);
     shared =
         new ClientServices.Shared(
             settings,
             adopted,
             on(protocolLoop, () -> new GroupApi(broker)),
-            new AnswerRooms(broker.scheduler(), Runtime.getRuntime().maxMemory()),
+            new AnswerRooms(broker.scheduler(), MemoryPlan.OF_THIS_PROCESS),
             new SharedByLoops(loops.clients().size(), broker.scheduler()::nowMs),
             new FetchPauses(broker.scheduler()::nowMs),
             roster,

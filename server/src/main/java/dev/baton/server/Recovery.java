@@ -3,6 +3,7 @@ package dev.baton.server;
 import dev.baton.control.node.Node;
 import dev.baton.core.leg.LinkResets;
 import dev.baton.core.leg.RelaySettings;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.port.Cleaner;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
@@ -67,8 +68,8 @@ record Recovery(
                 config.scrubPeriodHours(),
                 RelaySettings.DEFAULT,
                 LinkResets.REPLICAS_PER_TURN,
-                ProducerLimits.forHeap(Runtime.getRuntime().maxMemory()),
-                Runtime.getRuntime().maxMemory()),
+                ProducerLimits.of(MemoryPlan.OF_THIS_PROCESS),
+                MemoryPlan.OF_THIS_PROCESS.heapBytes()),
             new Node.Ports(
                 scheduler,
                 scheduler.startDataThreads(config.dataThreads()),

@@ -1,6 +1,7 @@
 package dev.baton.storage;
 
 import dev.baton.core.model.DiskSpace;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.RecordStore;
@@ -102,7 +103,7 @@ public final class NodeStorage implements AutoCloseable {
         StorageSettings.fitting(
             folders.data().space(),
             folders.journalReserveBytes(),
-            Runtime.getRuntime().maxMemory(),
+            MemoryPlan.OF_THIS_PROCESS.heapBytes(),
             Runtime.getRuntime().availableProcessors());
     return open(dataDir, journalDir, nodeId, cluster, format, settings, protocolLoop, fatal);
   }

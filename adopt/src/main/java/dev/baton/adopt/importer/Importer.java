@@ -6,6 +6,8 @@ import dev.baton.adopt.standby.Standbys;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
@@ -63,8 +65,7 @@ public final class Importer implements AutoCloseable {
             kafka,
             standbys);
     var importer =
-        new Importer(
-            context, Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16 << 20, 256 << 20));
+        new Importer(context, MemoryPlan.OF_THIS_PROCESS.intLimit(HeapShare.IMPORTED_BATCHES));
     importer.routes = broker.watchRoutes(id -> broker.scheduler().soon(() -> importer.onRoute(id)));
     List.copyOf(broker.routes()).forEach(route -> importer.onRoute(Routes.partition(route)));
     cluster.onChange(() -> loop.execute(importer::onKafkaChanged));

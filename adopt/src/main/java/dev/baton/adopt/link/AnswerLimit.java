@@ -1,5 +1,6 @@
 package dev.baton.adopt.link;
 
+import dev.baton.core.model.MemoryPlan;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -11,7 +12,7 @@ import org.apache.kafka.common.memory.MemoryPool;
  */
 final class AnswerLimit implements MemoryPool {
   private static final int MAX_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 8, 16 << 20, 1 << 30);
+      Math.clamp(MemoryPlan.OF_THIS_PROCESS.heapBytes() / 8, 16 << 20, 1 << 30);
 
   private Optional<RuntimeException> refusal = Optional.empty();
 

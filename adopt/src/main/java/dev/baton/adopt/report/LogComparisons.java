@@ -13,6 +13,8 @@ import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Inspection.Verdict;
 import dev.baton.core.model.CleanupPolicy;
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
@@ -58,8 +60,7 @@ public final class LogComparisons {
 
   private static final long RETRY_MS = 100;
 
-  /** They take a sixteenth of the heap at most. */
-  private static final long MAX_KEYS = Runtime.getRuntime().maxMemory() >> 11;
+  private static final long MAX_KEYS = MemoryPlan.OF_THIS_PROCESS.limit(HeapShare.COMPARED_KEYS);
 
   private final Broker broker;
   private final KafkaCluster kafka;

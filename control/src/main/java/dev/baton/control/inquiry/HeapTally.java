@@ -4,6 +4,7 @@ import dev.baton.control.placement.Survey;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.HeapCount;
 import dev.baton.core.state.Content;
@@ -13,18 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Estimates the heap that a node's partitions take, and what a move would take of that along. */
 final class HeapTally {
-  /** What every node holds for each partition of the realm. */
-  private static final int ROUTE_BYTES = 1_700;
-
-  private static final int REPLICA_BYTES = 2_700;
   private static final int PRODUCER_BYTES = 100;
 
   private final HeapCount.Builder count = HeapCount.newBuilder();
 
   HeapTally(Host host) {
     count
-        .setHeapBytes(host.heapBytes())
-        .setStateBytes((long) host.routes().all().size() * ROUTE_BYTES);
+        .setHeapBytes(host.memory().heapBytes())
+        .setStateBytes((long) host.routes().all().size() * HeapShare.Bytes.ROUTE);
   }
 
   void addStaying(Content content, GroupShard.@Nullable Coordinator coordinator) {
@@ -63,7 +60,7 @@ final class HeapTally {
   }
 
   private static long bytesOf(Content content) {
-    return REPLICA_BYTES
+    return HeapShare.Bytes.REPLICA
         + switch (content) {
           case DataContent data ->
               data.commits().heapBytes()

@@ -77,6 +77,7 @@ import dev.baton.core.lineage.LineageGate;
 import dev.baton.core.lineage.LineageStamps;
 import dev.baton.core.lineage.OwnLineage;
 import dev.baton.core.model.DiskSpace;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.OwnQueues;
@@ -227,7 +228,7 @@ public final class Node {
             directory,
             peers,
             routes,
-            config.heapBytes());
+            new MemoryPlan(config.heapBytes()));
     replicas =
         new Replicas(host, config.relaySettings(), config.replicasPerTurn(), new FromReplicas());
     checkpointer = new Checkpointer(host, replicas, config.checkpointBytes());
@@ -241,7 +242,7 @@ public final class Node {
     catalog = new CatalogCopy(replicas, shared);
     pacer = new BackgroundPacer(scheduler);
     var copyLimits = new MoveCopyLimits(catalog::content);
-    historyPeers = new HistoryPeers(host, ports.transfers(), pacer, config.heapBytes());
+    historyPeers = new HistoryPeers(host, ports.transfers(), pacer, host.memory());
     releases = new Releases(host, calls);
     historyReports = new HistoryReports(host);
     restartWatch = new RestartWatch(host, historyReports);
@@ -337,8 +338,7 @@ public final class Node {
             broker,
             ports.coordinators(),
             ports.folder(),
-            config.producerLimits(),
-            config.heapBytes());
+            config.producerLimits());
     gate = new FeatureGate(host);
     linkCheck = new LinkCheck(config.info(), config.seeds(), config.link(), host.observer());
     drainer = new Drainer(host, replicas, catalog);

@@ -4,6 +4,7 @@ import dev.baton.control.placement.Survey;
 import dev.baton.core.api.Adopter.KafkaSide.Findings;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.Sizes;
 import dev.baton.core.model.TopicSetting;
@@ -56,10 +57,7 @@ record KafkaFit(Map<Integer, NodeCount> counts, Findings found) {
         byNode(all, bytes).entrySet().stream()
             .flatMap(
                 it ->
-                    ifOver(
-                        "node " + it.getKey(),
-                        it.getValue(),
-                        GroupBudget.commitLimit(heapOf(it.getKey()))));
+                    ifOver("node " + it.getKey(), it.getValue(), commitLimit(heapOf(it.getKey()))));
     return Stream.concat(
         ofNodes,
         all.stream()
@@ -68,7 +66,7 @@ record KafkaFit(Map<Integer, NodeCount> counts, Findings found) {
                     ifOver(
                         it.name(),
                         bytes.applyAsLong(it),
-                        GroupBudget.ofOnePartition(GroupBudget.commitLimit(leastHeap(it))))));
+                        GroupBudget.ofOnePartition(commitLimit(leastHeap(it))))));
   }
 
   /** What each node has yet to copy. A partition that has gone back to Kafka keeps its copy. */
@@ -78,6 +76,10 @@ record KafkaFit(Map<Integer, NodeCount> counts, Findings found) {
 
   long bytesToCopy(Survey.Item item) {
     return item.route().getUpstream().getCaughtUp() ? 0 : found.bytes().getOrDefault(item.id(), 0L);
+  }
+
+  private static long commitLimit(long heapBytes) {
+    return HeapShare.COMMITTED_OFFSETS.limitOn(heapBytes);
   }
 
   private static Stream<String> ifOver(String holder, long bytes, long limit) {

@@ -6,6 +6,7 @@ import dev.baton.core.compaction.Resources;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
@@ -24,8 +25,6 @@ import java.util.function.Consumer;
 final class ChunkRescues {
   /** Its round has ended by then, and a later one asks again. */
   private static final long MAX_WAIT_MS = 4_000;
-
-  private static final long HEAP_BYTES_EACH = 128 << 20;
 
   private record Order(
       Inquiry.GiveUp request, Salvager.Asker asker, Consumer<Finding.Builder> done, long untilMs) {}
@@ -59,7 +58,7 @@ final class ChunkRescues {
   private void startNext() {
     PartitionId partition =
         waiting.keySet().stream().filter(it -> !running.contains(it)).findFirst().orElse(null);
-    if (partition == null || running.size() > host.heapBytes() / HEAP_BYTES_EACH) {
+    if (partition == null || running.size() > host.memory().limit(HeapShare.CHUNK_RESCUES)) {
       return;
     }
     Deque<Order> orders = requireNonNull(waiting.get(partition));

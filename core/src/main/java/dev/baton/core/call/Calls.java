@@ -4,6 +4,7 @@ import dev.baton.core.api.Sender;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.model.BrokenInvariant;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Replies;
@@ -132,7 +133,7 @@ public final class Calls {
     numbered = new NumberedCalls(host);
 
     formerLeaders = new FormerLeaders(host, numbered);
-    maxHeldBytes = Math.max(host.heapBytes() / 8, 8 << 20);
+    maxHeldBytes = host.memory().limit(HeapShare.WRITES_AWAITING_LEADER);
     host.routes()
         .onChange(
             route -> {

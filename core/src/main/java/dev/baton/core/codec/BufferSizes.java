@@ -18,11 +18,6 @@ public final class BufferSizes {
 
   private BufferSizes() {}
 
-  /** What each of a node's few pools may keep that is not in use. */
-  public static int spareBytes(long heapBytes) {
-    return (int) Math.min(heapBytes / 64, 16 << 20);
-  }
-
   /** The length of the array that a pool gives for so many bytes. */
   public static int capacityFor(int bytes) {
     int bits = bitsFor(bytes);

@@ -2,6 +2,7 @@ package dev.baton.core.history;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.port.Observer;
@@ -32,9 +33,6 @@ import java.util.function.Consumer;
 public final class AbortSearch {
   private static final int READ_BYTES = 256 << 10;
   private static final int READS_AT_ONCE = 2;
-
-  /** The part of the heap for what scans have found. */
-  private static final int HEAP_DIVISOR = 64;
 
   /** A recovery or a write-off changes what a span holds, and leaves a gap. */
   private record Key(PartitionId partition, long from, List<Gap> gaps) {}
@@ -70,7 +68,7 @@ public final class AbortSearch {
   private void keep(Key key, SpanScan scan) {
     Kept before = scans.putLast(key, new Kept(scan, scan.heapBytes()));
     keptBytes += scan.heapBytes() - (before == null ? 0 : before.heapBytes());
-    while (keptBytes > host.heapBytes() / HEAP_DIVISOR && scans.size() > 1) {
+    while (keptBytes > host.memory().limit(HeapShare.ABORT_SCANS) && scans.size() > 1) {
       keptBytes -= scans.pollFirstEntry().getValue().heapBytes();
     }
   }

@@ -46,7 +46,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Copier {
   private static final int READ_BYTES = 1 << 20;
-  private static final int READS_AT_ONCE = 12;
   private static final long RETRY_MS = 500;
 
   /**
@@ -227,7 +226,7 @@ final class Copier {
   }
 
   private void next() {
-    while (reading < Math.min(READS_AT_ONCE, peers.roomForTransfers()) && hasRoom()) {
+    while (reading < peers.roomForTransfers() && hasRoom()) {
       if (!startJob() && !readAside()) {
         return;
       }

@@ -8,6 +8,8 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Routes;
@@ -38,9 +40,6 @@ import java.util.function.ToLongFunction;
 
 /** Reads history from other nodes' stores, and serves them from this one. */
 public final class HistoryPeers {
-  /** The part of the heap for what is read for other nodes. */
-  private static final int HEAP_DIVISOR = 32;
-
   private static final long SERVED_WITHIN_MS = 500;
   private static final int LEAST_SERVED_BYTES = 32 << 10;
 
@@ -70,7 +69,7 @@ public final class HistoryPeers {
   /** The host bounds the transfers that it asks to have served. */
   private final PacedQueue served;
 
-  private final long heapBytes;
+  private final long roomForTransfers;
 
   /** A search may wait for other nodes' reads, so it must never hold their room. */
   private final PeerReads searches;
@@ -84,18 +83,18 @@ public final class HistoryPeers {
   private final PendingReplies<HistoryReply> replies = new PendingReplies<>(NOTHING);
   private final PendingReplies<PackedBatches> transferred = new PendingReplies<>(NO_BATCHES);
 
-  public HistoryPeers(Host host, Transfers transfers, BackgroundPacer pacer, long heapBytes) {
+  public HistoryPeers(Host host, Transfers transfers, BackgroundPacer pacer, MemoryPlan plan) {
     this.served = new PacedQueue(pacer, BackgroundPacer.Work.SERVING, Integer.MAX_VALUE);
     this.host = host;
     this.transfers = transfers;
     this.linkReads = LinkReads.forConsumers(host);
     this.linkCopies = LinkReads.forCopies(host);
-    this.heapBytes = heapBytes;
-    this.reads = new PeerReads(host, heapBytes / HEAP_DIVISOR, this::readStore);
+    this.roomForTransfers = plan.limit(HeapShare.COPY_READS);
+    this.reads = new PeerReads(host, plan.limit(HeapShare.PEER_READS), this::readStore);
     this.searches =
         new PeerReads(
             host,
-            heapBytes / HEAP_DIVISOR / 2,
+            plan.limit(HeapShare.PEER_SEARCHES),
             (key, request, memory, done) -> searcher.read(key, request, memory, done));
   }
 
@@ -312,9 +311,9 @@ public final class HistoryPeers {
     isStored = answer;
   }
 
-  /** How many copies' reads fit in a quarter of the memory, if each brings the largest batch. */
+  /** How many of its copies' reads this node may have under way. */
   long roomForTransfers() {
-    return Math.max(heapBytes / 4 / (16 << 20), 1);
+    return roomForTransfers;
   }
 
   /** Finds out whether some other holder has a copy of the chunk with the right digest. */

@@ -1,5 +1,6 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.port.Journal;
@@ -22,7 +23,7 @@ public record Host(
     NodeDirectory directory,
     Peers peers,
     RouteTable routes,
-    long heapBytes) {
+    MemoryPlan memory) {
 
   public Member self() {
     return directory.self();

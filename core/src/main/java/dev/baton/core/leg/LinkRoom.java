@@ -1,6 +1,7 @@
 package dev.baton.core.leg;
 
 import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.model.HeapShare;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -21,7 +22,7 @@ final class LinkRoom {
 
   LinkRoom(Host host) {
     this.host = host;
-    maxSnapshotBytes = Math.max(host.heapBytes() / 32, 2 * SNAPSHOT_BYTES_ON_LINK);
+    maxSnapshotBytes = host.memory().limit(HeapShare.SNAPSHOTS);
     entries = new LinkTurns(host.scheduler(), node -> !host.peers().isBackedUp(node));
     snapshots = new LinkTurns(host.scheduler(), this::hasRoomForSnapshot);
   }

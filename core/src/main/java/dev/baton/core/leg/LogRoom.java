@@ -1,5 +1,7 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.model.HeapShare;
+
 /**
  * Bounds the committed entries that are kept for slow receivers, which otherwise get a snapshot.
  *
@@ -8,8 +10,6 @@ package dev.baton.core.leg;
  */
 final class LogRoom {
   private static final long PARTITION_BYTES = 32 << 20;
-  private static final long MAX_NODE_BYTES = 256 << 20;
-  private static final long MIN_NODE_BYTES = 16 << 20;
 
   /** The rest of the room is for members, which no former member or standby must cost. */
   private static final double BACKGROUND_SHARE = 0.25;
@@ -50,7 +50,7 @@ final class LogRoom {
 
   private static double nodeUse(Replica replica) {
     Host host = replica.host();
-    long room = Math.clamp(host.heapBytes() / 6, MIN_NODE_BYTES, MAX_NODE_BYTES);
+    long room = host.memory().limit(HeapShare.LOG_ENTRIES);
     return (double) replica.entryBytesOnNode() / host.scheduler().scale().ofTraffic(room);
   }
 }

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.api.Broker;
 import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
-import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.codec.ReplicaMessage;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Routes;
@@ -75,10 +75,10 @@ public final class Replicas {
       Host host, RelaySettings relaySettings, int replicasPerTurn, ReplicaListener listener) {
     this.host = host;
     this.relaySettings = relaySettings;
-    host.directory().fitHeap(host.heapBytes());
+    host.directory().fitHeap(host.memory());
     this.store = StripedSink.wrap(host.stripes(), host.store());
     this.entryBytes = new StripedCount(host.stripes());
-    var pool = new EntryPool(BufferSizes.spareBytes(host.heapBytes()), entryBytes::add);
+    var pool = new EntryPool(host.memory().intLimit(HeapShare.SPARE_BUFFERS), entryBytes::add);
     this.unstriped = new ReplicaStripe(host, null, pool);
     this.control = PartitionId.control(host.cluster());
     this.listener = listener;

@@ -1,8 +1,9 @@
 package dev.baton.core.peer;
 
-import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Room;
 import dev.baton.core.port.Observer;
@@ -94,9 +95,9 @@ public final class NodeDirectory {
   }
 
   /** Sizes what later links keep, and tells peers what this node can carry. */
-  public void fitHeap(long heapBytes) {
-    outboxBuffers = new WriterPool(BufferSizes.spareBytes(heapBytes));
-    setNodeState(nodeState.toBuilder().setLargestBatch(BatchLimit.of(heapBytes)));
+  public void fitHeap(MemoryPlan memory) {
+    outboxBuffers = new WriterPool(memory.intLimit(HeapShare.SPARE_BUFFERS));
+    setNodeState(nodeState.toBuilder().setLargestBatch(BatchLimit.of(memory.heapBytes())));
   }
 
   public void setNodeState(NodeState.Builder changed) {

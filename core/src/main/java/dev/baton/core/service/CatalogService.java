@@ -5,6 +5,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
@@ -39,16 +40,6 @@ import java.util.stream.Stream;
  * version, if the sender is still waiting. Changes with the same effect do not keep each other out.
  */
 final class CatalogService implements Service {
-  private static final long MIN_BYTES = 8 << 20;
-  private static final long MAX_BYTES = 64 << 20;
-
-  /** Every node holds the catalog, and needs several times its size to save or send it. */
-  private static final int HEAP_SHARE = 16;
-
-  /** One that a node leads takes half of this, and any partition may come to any node. */
-  private static final int HEAP_BYTES_PER_PARTITION = 10 << 10;
-
-  private static final int MIN_PARTITIONS = 5_000;
   private static final int SHORT_CONFIG_CHARS = 100;
 
   private final Replica replica;
@@ -89,8 +80,8 @@ final class CatalogService implements Service {
     long growth = growth(catalog, change);
     UUID effect = RecentChanges.effectOf(change);
     long heapBytes = leastHeapBytes();
-    long maxBytes = Math.clamp(heapBytes / HEAP_SHARE, MIN_BYTES, MAX_BYTES);
-    long maxPartitions = Math.max(heapBytes / HEAP_BYTES_PER_PARTITION, MIN_PARTITIONS);
+    long maxBytes = HeapShare.CATALOG.limitOn(heapBytes);
+    long maxPartitions = HeapShare.PARTITIONS.limitOn(heapBytes);
     if (first != null) {
       done.accept(first.toBuilder().setIndex(replica.state().index()).build());
     } else if (change.hasSeenVersion() && isOvertaken(catalog.recent(), change, effect)) {
@@ -135,7 +126,7 @@ final class CatalogService implements Service {
 
   /** Of the nodes that are up, since each holds the catalog and every route. */
   private long leastHeapBytes() {
-    long least = host.heapBytes();
+    long least = host.memory().heapBytes();
     for (NodeInfo node : host.directory().nodes()) {
       NodeState state = host.directory().nodeState(node.getId());
       if (state != null

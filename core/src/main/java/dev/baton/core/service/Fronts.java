@@ -14,6 +14,7 @@ import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
@@ -96,7 +97,7 @@ final class Fronts {
     this.catalog = catalog;
     this.broker = broker;
     this.gaps = gaps;
-    long limit = Math.clamp(host.heapBytes() / 32, 4 << 20, 128 << 20);
+    long limit = host.memory().limit(HeapShare.FRONTED_BATCHES);
     written = new Memory(host.scheduler().scale().ofTraffic(limit));
     fetched = new Memory(host.scheduler().scale().ofTraffic(limit));
     returning = new Memory(host.scheduler().scale().ofTraffic(limit));

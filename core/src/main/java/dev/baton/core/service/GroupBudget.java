@@ -5,6 +5,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
@@ -40,6 +41,7 @@ public final class GroupBudget {
   private final StateSizes sizes;
   private final long commitLimit;
   private final long shardLimit;
+  private final long idLimit;
   private final long coordinatorLimit;
   private final long loadLimit;
   private final TransactionRowBudget rows;
@@ -50,19 +52,16 @@ public final class GroupBudget {
 
   private long grownBytes;
 
-  GroupBudget(Host host, StateSizes sizes, long heapBytes) {
+  GroupBudget(Host host, StateSizes sizes) {
     this.host = host;
     this.sizes = sizes;
-    commitLimit = commitLimit(heapBytes);
-    shardLimit = heapBytes / 16;
-    coordinatorLimit = heapBytes / 8;
-    loadLimit = heapBytes / 3;
-    rows = new TransactionRowBudget(heapBytes);
+    commitLimit = host.memory().limit(HeapShare.COMMITTED_OFFSETS);
+    shardLimit = host.memory().limit(HeapShare.LOGGED_GROUPS);
+    idLimit = host.memory().limit(HeapShare.LOGGED_TRANSACTIONAL_IDS);
+    coordinatorLimit = host.memory().limit(HeapShare.COORDINATED_GROUPS);
+    loadLimit = host.memory().limit(HeapShare.LOADED_GROUPS);
+    rows = new TransactionRowBudget(host.memory());
     sizes.onRecount(this::onRecount);
-  }
-
-  public static long commitLimit(long heapBytes) {
-    return heapBytes / 8;
   }
 
   /** A checkpoint holds one partition's state several times over. */
@@ -174,7 +173,7 @@ public final class GroupBudget {
     long commitShare = share(commitBytes, commitLimit, sizes.total(Size.DATA_PARTITIONS));
     long shardShare = share(sizes.total(Size.GROUP_BYTES), shardLimit, sizes.total(Size.SHARDS));
     long idShare =
-        share(sizes.total(Size.TRANSACTIONAL_ID_BYTES), shardLimit, sizes.total(Size.SHARDS));
+        share(sizes.total(Size.TRANSACTIONAL_ID_BYTES), idLimit, sizes.total(Size.SHARDS));
     NodeState nodeState = host.directory().nodeState();
     if (commitShare != nodeState.getCommitShare()
         || shardShare != nodeState.getShardShare()

@@ -14,6 +14,7 @@ import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.ClockSteps;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.proto.Chunk;
@@ -102,17 +103,16 @@ public final class LeaderServices {
       Broker broker,
       GroupShard.CoordinatorFactory coordinators,
       DataFolder folder,
-      ProducerLimits producerLimits,
-      long heapBytes) {
+      ProducerLimits producerLimits) {
     this.host = host;
     this.reader = reader;
     var sizes = new StateSizes(host, replicas);
     this.scheduleBudget = new ScheduleBudget(host, sizes);
-    this.writes = new WriteBudget(host, Math.clamp(heapBytes / 16, 4 << 20, 256 << 20));
-    this.deliveries = new WriteBudget(host, Math.clamp(heapBytes / 32, 4 << 20, 128 << 20));
+    this.writes = new WriteBudget(host, host.memory().limit(HeapShare.UNCOMMITTED_WRITES));
+    this.deliveries = new WriteBudget(host, host.memory().limit(HeapShare.DELIVERIES));
     this.producerBudget = new ProducerBudget(host, sizes, producerLimits);
-    this.groupBudget = new GroupBudget(host, sizes, heapBytes);
-    this.lookupBudget = new LookupBudget(heapBytes / 128);
+    this.groupBudget = new GroupBudget(host, sizes);
+    this.lookupBudget = new LookupBudget(host.memory().limit(HeapShare.CONSUMER_STARTS));
     this.realmClock = new RealmClock(host, catalog, folder);
     this.retentionChecks = new RetentionChecks(host, catalog);
     this.kafkaTopicChecks = new KafkaTopicChecks(host, catalog);

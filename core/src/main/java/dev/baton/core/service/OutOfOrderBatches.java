@@ -1,7 +1,9 @@
 package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.Hot;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
@@ -43,18 +45,16 @@ final class OutOfOrderBatches {
   /** A producer may never fill its gap. One whose gap is forgotten only retries for longer. */
   static final int MAX_GAPS = 50_000;
 
-  /** The gaps of all the partitions that a node leads. They get about a sixteenth of its heap. */
+  /** The gaps of all the partitions that a node leads. */
   static final class Room {
-    private static final int HEAP_BYTES_PER_GAP = 4 << 10;
-
     /** So that crowded partitions keep no other from calling a gap real. */
     private static final int FREE_GAPS = 4;
 
     private final long limit;
     @Hot private final StripedCount gaps;
 
-    Room(Stripes stripes, long heapBytes) {
-      limit = heapBytes / HEAP_BYTES_PER_GAP;
+    Room(Stripes stripes, MemoryPlan memory) {
+      limit = memory.limit(HeapShare.SEQUENCE_GAPS);
       gaps = new StripedCount(stripes);
     }
 

@@ -30,7 +30,7 @@ final class ProducerBudget {
     this.host = host;
     this.sizes = sizes;
     this.limits = limits;
-    gaps = new OutOfOrderBatches.Room(host.stripes(), host.heapBytes());
+    gaps = new OutOfOrderBatches.Room(host.stripes(), host.memory());
     transactions = new TransactionBudget(host, sizes);
     sizes.onRecount(this::onRecount);
   }

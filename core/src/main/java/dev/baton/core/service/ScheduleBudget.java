@@ -2,6 +2,7 @@ package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Records;
 import dev.baton.core.service.StateSizes.Size;
@@ -9,13 +10,6 @@ import dev.baton.core.state.Schedule;
 
 /** Counts a node's scheduled messages, for its status and to bound the memory of their index. */
 final class ScheduleBudget {
-  /**
-   * A partition's index travels in one snapshot, and its half of this must fit a journal record.
-   */
-  private static final long MAX_NODE_BYTES = 192_000_000;
-
-  private static final long MIN_NODE_BYTES = 1 << 20;
-
   private final Host host;
   private final StateSizes sizes;
   private final long limitBytes;
@@ -24,7 +18,7 @@ final class ScheduleBudget {
   ScheduleBudget(Host host, StateSizes sizes) {
     this.host = host;
     this.sizes = sizes;
-    limitBytes = Math.clamp(host.heapBytes() / 11, MIN_NODE_BYTES, MAX_NODE_BYTES);
+    limitBytes = host.memory().limit(HeapShare.SCHEDULE_INDEX);
     sizes.onRecount(this::onRecount);
   }
 

@@ -2,13 +2,14 @@ package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Transaction;
 import dev.baton.core.service.StateSizes.Size;
 import dev.baton.core.state.TransactionTable;
 
 /**
- * Bounds the transaction tables of all of a node's replicas together, to a 32nd of its heap.
+ * Bounds the transaction tables of all of a node's replicas together.
  *
  * <p>Past that, each forgets ended transactions at its next marker, down to an equal {@linkplain
  * Shares share}. Idle tables forget nothing, so new transactions are refused only if what cannot be
@@ -23,7 +24,7 @@ final class TransactionBudget {
   TransactionBudget(Host host, StateSizes sizes) {
     this.host = host;
     this.sizes = sizes;
-    limitBytes = host.heapBytes() / 32;
+    limitBytes = host.memory().limit(HeapShare.TRANSACTION_TABLES);
     sizes.onRecount(this::onRecount);
   }
 

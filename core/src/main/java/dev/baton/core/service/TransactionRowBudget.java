@@ -1,5 +1,7 @@
 package dev.baton.core.service;
 
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.TransactionRows;
 import java.util.EnumMap;
@@ -10,11 +12,11 @@ import java.util.Map;
  * groups. So idle ids keep out only new ids, and neither a group nor a known id's transaction.
  */
 final class TransactionRowBudget {
-  private final long heapBytes;
+  private final MemoryPlan memory;
   private final Map<TransactionRows, Long> nodeBytes = new EnumMap<>(TransactionRows.class);
 
-  TransactionRowBudget(long heapBytes) {
-    this.heapBytes = heapBytes;
+  TransactionRowBudget(MemoryPlan memory) {
+    this.memory = memory;
   }
 
   long bytes() {
@@ -43,17 +45,18 @@ final class TransactionRowBudget {
 
     boolean hasRoomFor(TransactionRows kind) {
       return switch (kind) {
-        case IDS -> isWithin(kind, heapBytes / 128, heapBytes / 8);
-        case COMMITTERS -> isWithin(kind, heapBytes / 128, heapBytes / 32);
-        case BUSY -> isWithin(kind, heapBytes / 32, heapBytes / 16);
+        case IDS -> isWithin(kind, HeapShare.COORDINATED_IDS, 16);
+        case COMMITTERS -> isWithin(kind, HeapShare.COMMITTING_IDS, 4);
+        case BUSY -> isWithin(kind, HeapShare.UNFINISHED_TRANSACTIONS, 2);
       };
     }
 
     /** At the node's limit, a shard that has less than an equal share still grows. */
-    private boolean isWithin(TransactionRows kind, long shardLimit, long nodeLimit) {
+    private boolean isWithin(TransactionRows kind, HeapShare share, int shardsThatFillIt) {
+      long nodeLimit = memory.limit(share);
       boolean isNodeFull = nodeBytes.getOrDefault(kind, 0L) >= nodeLimit;
       return ownBytes.getOrDefault(kind, 0L)
-          < (isNodeFull ? nodeLimit / PartitionId.GROUP_SHARDS : shardLimit);
+          < (isNodeFull ? nodeLimit / PartitionId.GROUP_SHARDS : nodeLimit / shardsThatFillIt);
     }
 
     void close() {

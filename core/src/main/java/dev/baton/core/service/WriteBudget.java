@@ -6,6 +6,7 @@ import dev.baton.core.flow.Rank;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.Hot;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.stripe.StripedCount;
@@ -151,7 +152,7 @@ final class WriteBudget {
 
     /** Each port admits only so much, but any number of nodes may forward theirs to this one. */
     boolean isQueueFull() {
-      return waitingBytes.get() > 2 * limitBytes;
+      return waitingBytes.get() > host.memory().limit(HeapShare.WRITES_AWAITING_ROOM);
     }
 
     long bytesHeld() {

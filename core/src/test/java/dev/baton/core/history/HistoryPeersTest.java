@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.HistoryReply;
@@ -32,7 +33,8 @@ class HistoryPeersTest {
   private final TestNode holder = realm.start(1);
   private final TestNode asker = realm.start(2);
   private final BackgroundPacer pacer = new BackgroundPacer(holder.host.scheduler());
-  private final HistoryPeers peers = new HistoryPeers(holder.host, null, pacer, HEAP_BYTES);
+  private final HistoryPeers peers =
+      new HistoryPeers(holder.host, null, pacer, new MemoryPlan(HEAP_BYTES));
 
   @BeforeEach
   void store() {

@@ -84,6 +84,6 @@ class SyncWaitersTest {
         host.directory(),
         host.peers(),
         host.routes(),
-        host.heapBytes());
+        host.memory());
   }
 }

@@ -3,6 +3,7 @@ package dev.baton.core.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Records;
@@ -15,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class OutOfOrderBatchesTest {
   private final TestRealm realm = new TestRealm();
   private final Host host = realm.start(1).host;
-  private final OutOfOrderBatches.Room room = new OutOfOrderBatches.Room(host.stripes(), 256 << 20);
+  private final OutOfOrderBatches.Room room =
+      new OutOfOrderBatches.Room(host.stripes(), new MemoryPlan(256 << 20));
   private final OutOfOrderBatches outOfOrder = partition(0);
   private final Map<Long, Status> answers = new HashMap<>();
 

@@ -5,6 +5,7 @@ import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.flow.Intake;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.port.DataThreads;
@@ -55,7 +56,7 @@ public final class TestNode implements Peers.Listener {
             directory,
             peers,
             new RouteTable(directory, peers, scheduler),
-            1 << 30);
+            new MemoryPlan(1 << 30));
     calls = new Calls(host);
   }
 

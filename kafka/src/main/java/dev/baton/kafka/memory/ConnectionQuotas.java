@@ -1,6 +1,8 @@
 package dev.baton.kafka.memory;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.util.HashMap;
@@ -12,10 +14,9 @@ public final class ConnectionQuotas {
   private final Map<InetAddress, Integer> byAddress = new HashMap<>();
   private int total;
 
-  ConnectionQuotas(long maxOpenFiles, long heapBytes) {
+  ConnectionQuotas(long maxOpenFiles, MemoryPlan memory) {
     long byFiles = maxOpenFiles - Math.min(maxOpenFiles / 4, Limits.OTHER_OPEN_FILES);
-    long byHeap = heapBytes / Limits.HEAP_BYTES_PER_CONNECTION;
-    limit = (int) Math.min(Math.min(byFiles, byHeap), Limits.CONNECTIONS);
+    limit = (int) Math.min(byFiles, memory.limit(HeapShare.CONNECTIONS));
   }
 
   static ConnectionQuotas ofThisProcess() {
@@ -24,7 +25,7 @@ public final class ConnectionQuotas {
             ? unix.getMaxFileDescriptorCount()
             : -1;
     return new ConnectionQuotas(
-        maxOpenFiles > 0 ? maxOpenFiles : Long.MAX_VALUE, Runtime.getRuntime().maxMemory());
+        maxOpenFiles > 0 ? maxOpenFiles : Long.MAX_VALUE, MemoryPlan.OF_THIS_PROCESS);
   }
 
   public int limit() {

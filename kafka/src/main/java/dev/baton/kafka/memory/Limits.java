@@ -1,20 +1,15 @@
 package dev.baton.kafka.memory;
 
 import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 
 /** What clients may cost a node. docs/limits.md says what happens at each limit. */
 public final class Limits {
-  /** The JVM allows as much outside the heap, where requests and unsent answers are. */
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-
-  /** The most connections, however many open files and however much heap the process has. */
-  public static final int CONNECTIONS = 100_000;
+  private static final MemoryPlan MEMORY = MemoryPlan.OF_THIS_PROCESS;
 
   /** Kept for peers, the store and the admin API, unless that is over a quarter of all. */
   public static final int OTHER_OPEN_FILES = 4_000;
-
-  /** An idle one takes an eighth of this. */
-  public static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
 
   /** The last eighth go only to addresses with under {@link #CROWDED_ADDRESS_CONNECTIONS}. */
   public static final int RESERVED_CONNECTIONS_DIVISOR = 8;
@@ -35,7 +30,8 @@ public final class Limits {
   public static final int PRODUCE_BYTES =
       Math.max(partOfHeap(8, 32 << 20), partOfHeap(10, 100 << 20));
 
-  public static final long BATCH_BYTES = Math.min(BatchLimit.of(HEAP_BYTES), BatchLimit.MAX_BYTES);
+  public static final long BATCH_BYTES =
+      Math.min(BatchLimit.of(MEMORY.heapBytes()), BatchLimit.MAX_BYTES);
 
   public static final int REQUEST_FIELDS = partOfHeap(2 << 10, 250_000);
 
@@ -67,10 +63,10 @@ public final class Limits {
 
   public static final int CONNECTION_REQUESTS_IN_FLIGHT = 256;
   public static final int CONNECTION_BYTES_IN_FLIGHT = 32 << 20;
-  public static final int NODE_BYTES_IN_FLIGHT = partOfRoom(8, 128 << 20);
+  public static final int NODE_BYTES_IN_FLIGHT = MEMORY.intLimit(HeapShare.REQUESTS);
 
   /** The objects for the partitions that fetches and look-ups of offsets name, until answered. */
-  public static final int NODE_PARTITION_BYTES = partOfRoom(8, 512 << 20);
+  public static final int NODE_PARTITION_BYTES = MEMORY.intLimit(HeapShare.NAMED_PARTITIONS);
 
   /** They take about this many times the request's size. */
   public static final int PARTITION_EXPANSION = 16;
@@ -107,13 +103,13 @@ public final class Limits {
   /**
    * Records that are read for clients, and not yet written. A large array may take twice its size.
    */
-  public static final int NODE_READ_BYTES = partOfRoom(16, 256 << 20);
+  public static final int NODE_READ_BYTES = MEMORY.intLimit(HeapShare.CLIENT_READS);
 
   /** A fetch that has waited this long for that room, and its own time, is answered empty. */
   public static final int READ_ROOM_WAIT_MS = 2_000;
 
   /** Answers that clients have yet to read. Past it, large ones wait. */
-  public static final int NODE_UNSENT_BYTES = partOfHeap(8, 256 << 20);
+  public static final int NODE_UNSENT_BYTES = MEMORY.intLimit(HeapShare.UNSENT_ANSWERS);
 
   public static final int SMALL_ANSWER_BYTES = 16 << 10;
 
@@ -135,7 +131,7 @@ public final class Limits {
   public static final int FETCH_WAIT_MS = 30_000;
 
   /** The partitions in all of a node's fetch sessions. */
-  public static final int SESSION_PARTITIONS = partOfRoom(2 << 10, 500_000);
+  public static final int SESSION_PARTITIONS = MEMORY.intLimit(HeapShare.SESSION_PARTITIONS);
 
   /** What a session may keep for partitions that do not exist, all of which each answer names. */
   public static final int SESSION_MISSING_BYTES = 64 << 10;
@@ -147,20 +143,8 @@ public final class Limits {
 
   private Limits() {}
 
-  /** For what all clients share. */
-  private static int partOfRoom(int divisor, int most) {
-    return (int) Math.min(roomIn(HEAP_BYTES) / divisor, most);
-  }
-
-  /**
-   * What a node needs anyway does not shrink with its heap. So under 256 MiB the rooms must shrink
-   * faster, down to half of their parts at 128 MiB.
-   */
-  static long roomIn(long heapBytes) {
-    return (long) (heapBytes * Math.clamp((double) heapBytes / (256 << 20), 0.5, 1));
-  }
-
+  /** For one request, which is within the shares of all. */
   private static int partOfHeap(int divisor, int most) {
-    return (int) Math.min(HEAP_BYTES / divisor, most);
+    return (int) Math.min(MEMORY.heapBytes() / divisor, most);
   }
 }

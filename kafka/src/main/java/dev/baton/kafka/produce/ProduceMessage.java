@@ -1,8 +1,9 @@
 package dev.baton.kafka.produce;
 
-import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.routing.Endpoint;
@@ -31,7 +32,7 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Api.WithBatches,
   private static final int MAX_FIXED_BYTES = 80;
 
   private static final long MAX_SPARE_BYTES_ON_A_LOOP =
-      BufferSizes.spareBytes(Runtime.getRuntime().maxMemory()) / 2;
+      MemoryPlan.OF_THIS_PROCESS.limit(HeapShare.SPARE_BUFFERS) / 2;
 
   private static final FastThreadLocal<WriterPool> BUFFERS =
       new FastThreadLocal<>() {

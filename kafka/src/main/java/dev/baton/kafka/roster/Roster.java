@@ -1,5 +1,7 @@
 package dev.baton.kafka.roster;
 
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.proto.ClientRecord;
 import dev.baton.core.proto.ClientRisk;
 import dev.baton.kafka.clients.ClientProfile;
@@ -23,11 +25,6 @@ import org.jspecify.annotations.Nullable;
  * writes or reads, and when it closes.
  */
 public final class Roster implements Clients.Register {
-  /** One that has left takes about a 64th of this. */
-  private static final long HEAP_BYTES_PER_DEPARTED = 32 << 10;
-
-  private static final int MAX_DEPARTED = 100_000;
-
   /** A name with more connections is many clients', most of which a fault would not concern. */
   private static final int MAX_CONNECTIONS_OF_A_NAME = 16;
 
@@ -116,8 +113,8 @@ public final class Roster implements Clients.Register {
   /** The keys of {@link #distinctClients}. */
   private final Set<Long> distinct = new HashSet<>();
 
-  public Roster(long heapBytes) {
-    maxDeparted = Math.min(heapBytes / HEAP_BYTES_PER_DEPARTED, MAX_DEPARTED);
+  public Roster(MemoryPlan memory) {
+    maxDeparted = memory.limit(HeapShare.DEPARTED_CLIENTS);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.baton.kafka.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.MemoryPlan;
 import java.net.InetAddress;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -9,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ConnectionQuotasTest {
-  private final ConnectionQuotas quotas = new ConnectionQuotas(20_000, 2L << 30);
+  private final ConnectionQuotas quotas = new ConnectionQuotas(20_000, new MemoryPlan(2L << 30));
 
   @ParameterizedTest
   @CsvSource({
@@ -19,7 +20,8 @@ class ConnectionQuotasTest {
     "1048576, 2048, 100000"
   })
   void theLimitFollowsOpenFilesAndHeap(long openFiles, long heapMib, int limit) {
-    assertThat(new ConnectionQuotas(openFiles, heapMib << 20).limit()).isEqualTo(limit);
+    assertThat(new ConnectionQuotas(openFiles, new MemoryPlan(heapMib << 20)).limit())
+        .isEqualTo(limit);
   }
 
   @Test

@@ -1,10 +1,11 @@
 package dev.baton.server.peer;
 
-import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.EnvelopeReader;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.zip.CRC32C;
@@ -20,7 +21,7 @@ final class EnvelopeCodec {
   static final int MAX_BODY_BYTES = 256 << 20;
 
   final WriterPool bodies =
-      new WriterPool(BufferSizes.spareBytes(Runtime.getRuntime().maxMemory()));
+      new WriterPool(MemoryPlan.OF_THIS_PROCESS.intLimit(HeapShare.SPARE_BUFFERS));
 
   private final CRC32C crc = new CRC32C();
 

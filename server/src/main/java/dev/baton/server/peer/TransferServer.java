@@ -2,6 +2,8 @@ package dev.baton.server.peer;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.port.AnswerPace;
 import dev.baton.core.proto.TransferRequest;
 import dev.baton.server.net.ProtocolLoop;
@@ -26,7 +28,8 @@ public final class TransferServer {
   private static final int MAX_PAYLOAD_BYTES = 900 << 10;
 
   /** The heap for batches that are larger than a buffer. Any room will do for one more. */
-  static final long MAX_OUTGROWN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
+  static final long MAX_OUTGROWN_BYTES =
+      MemoryPlan.OF_THIS_PROCESS.limit(HeapShare.LARGE_COPIED_BATCHES);
 
   private static final int MAX_REQUEST_BYTES = 1 << 10;
 

@@ -1,6 +1,8 @@
 package dev.baton.storage.host;
 
 import dev.baton.core.model.DiskSpace;
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 
 /**
  * File sizes and memory limits. They may differ from one run of a node to the next.
@@ -34,12 +36,6 @@ public record StorageSettings(
 
   /** Just under the full batch of a Java producer with its defaults. */
   private static final int MIN_REFERENCED_BATCH_BYTES = 12 << 10;
-
-  /**
-   * A run takes about 130 bytes. So short runs of references take at most a 32nd of the heap, and
-   * so do enough long ones to fill the disk.
-   */
-  private static final int HEAP_BYTES_FOR_A_RUN = 4 << 10;
 
   /**
    * What a write of the store must have, for it to keep the journal's files.
@@ -151,12 +147,14 @@ public record StorageSettings(
   public static StorageSettings fitting(
       DiskSpace disk, long journalReserve, long heapBytes, int cores) {
     long reserve = disk.reserveBytes();
-    long runs = Math.max(1, heapBytes / HEAP_BYTES_FOR_A_RUN);
-    long unwrittenBytes = Math.clamp(Math.min(reserve / 8, heapBytes / 8), 1 << 20, 256 << 20);
+    var memory = new MemoryPlan(heapBytes);
+    long runs = memory.limit(HeapShare.REFERENCE_RUNS);
+    long unwrittenBytes =
+        Math.clamp(reserve / 8, 1 << 20, memory.limit(HeapShare.UNWRITTEN_RECORDS));
     return new StorageSettings(
         Math.clamp(journalReserve / 32, 64 << 10, 32 << 20),
         unwrittenBytes,
-        Math.clamp(heapBytes / 64, 2 << 20, 64 << 20),
+        memory.limit(HeapShare.RECENT_RECORDS),
         64 << 10,
         Math.clamp(reserve / 16, 1 << 20, 64 << 20),
         Math.clamp(reserve / 3, 1 << 20, 4L << 30),

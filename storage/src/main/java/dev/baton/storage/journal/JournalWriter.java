@@ -1,8 +1,9 @@
 package dev.baton.storage.journal;
 
-import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
+import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.storage.disk.Scratch;
 import dev.baton.storage.host.Workers;
 import java.io.Closeable;
@@ -18,7 +19,7 @@ import java.util.function.LongConsumer;
 final class JournalWriter implements Closeable {
 
   private static final int MAX_SPARE_BYTES =
-      BufferSizes.spareBytes(Runtime.getRuntime().maxMemory());
+      MemoryPlan.OF_THIS_PROCESS.intLimit(HeapShare.SPARE_BUFFERS);
 
   private static final int MIN_USUAL_BYTES = 64 << 10;
 

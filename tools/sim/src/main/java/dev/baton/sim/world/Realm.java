@@ -5,6 +5,7 @@ import static dev.baton.sim.world.Layout.OLD;
 
 import dev.baton.core.api.Operator;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
@@ -49,7 +50,7 @@ public final class Realm {
   private boolean speaksKafka;
   private @Nullable Hardware hardware;
   private int creditDivisor = 1;
-  private ProducerLimits producerLimits = ProducerLimits.forHeap(1 << 30);
+  private ProducerLimits producerLimits = ProducerLimits.of(new MemoryPlan(1 << 30));
   private long heapBytes = 1 << 30;
   private Consumer<Machine> preparation = _ -> {};
   private BiConsumer<Operator, Consumer<Reply>> init = Operator::init;
