@@ -150,3 +150,32 @@ Partitions are about equally busy. A producer never gives up. The catalog's chec
 - Clients kept their bootstrap connections, so six nodes held all of them, and closed them as the move began. That made a wait of 12 s at 150 nodes, which looked like the collapse.
 - Without a history, journals were still growing, and a disk at 80% waited 4.8 s. The rationed scenarios now write 100 s of history first, as the measured runs had.
 - The guess was that a move on full, equal hosts would collapse. At 1,200,000 a second it waited 2.7 s, as fetches yield and batches grow.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Runs under load
+
+`scripts/simulate load` gives nodes finite cores, disks and networks, and loads their real Kafka ports with clients that behave as Java's do.
+For each second it prints the rate, the worst wait and where it was spent, the realm's reactions, and what used each full resource.
+
+```sh
+scripts/simulate load --help                      # the scenarios, and the options that vary them
+scripts/simulate load shared-disk --watch 2       # a move from 6 nodes to 9, with all of node 2's resources
+scripts/simulate load shared-disk --control       # the same with no move; --ample lifts the limits
+```
+
+Every message must be read once, in order and at its acknowledged offset. The command also exits with 1 if one of these is broken:
+
+| Property | It holds if |
+|---|---|
+| Goodput never falls | In a surge, each node acknowledges at least 90% of its peak |
+| No lasting collapse | Waits are normal 3 s after a disturbance's backlog could have been served |
+| Background yields | A move ends, and takes at most a tenth of a full resource while writes wait over 1 s |
+| Failure spreads | After a kill, no survivor leads over 15% more, or in a small cluster a fifth above an even share |
+| No cascade | Only a node with a fault of its own is deposed, is called slow or hangs up |
+| Three seconds | No write or delivery waits that long |
+
+A run simulates one client in a hundred, and multiplies costs to match. So a new limit on a whole node's work must go through `Scale`.
+The model says what it leaves out. `northwind` needs a heap of 12 GB or more.

@@ -50,3 +50,30 @@ The worst write during a plan took 0.11 to 0.44 s, against 0.02 to 0.06 before i
 - Run beside the link's trial, it found 85 MB/s for memory. Trials now take turns.
 - The time until writes have moved is still only a model. It said 3 s where full cores took 7 to 28.
 - The status's time left leaves out the last flushes and checks. In mid-move it was mostly 2 to 7 s short, and on the slowest disks 20.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### The checks
+
+With 1 MB of history or more it measures, for 4 s, or up to 12 s between regions. It watches the writes and reads, fills the link each way as far as a short queue, and for a second each tries the targets' disks and their own network.
+The **peak** is the busiest minute of the last day's retained records. From these it gives the time, and names what limits the copy.  It does not try whether the targets' cores suffice for the load. `move start` measures only the link, if the clusters are 10 ms apart or more, and `move back` never.
+
+| Check | Warns if | Blocks if |
+|---|---|---|
+| other work | | Another move, a hold or an upgrade is in the way |
+| reachability | A node does not answer, or cannot reach another of either cluster | |
+| versions | A cluster runs more than one build | |
+| health | A partition is unavailable or degraded, or a gate is closed | |
+| replication | The target has fewer zones than the source, and under three | The target has too few nodes for some partition's replicas |
+| disk | A target node's share would not fit with a zone down | It would not fit at all, or a trial of the placement finds no room for some partition |
+| link | The peak exceeds it: outwards the writes, or back the standbys and the reads. Clients are taken to stay by the source | It is distant, and the present writes exceed it by a tenth |
+| disk speed | A target could not write its share of the peak, to journal and store, with a zone down | |
+| heap | A cluster's nodes do not give their heaps | The target's heaps are too small |
+| clients | A connected client of its topics has [a risk](../docs/clients.md#seeing-your-clients) | It [would harm one](../docs/clients.md#steps-that-are-refused), or the source has stranded clients |
+| listeners | A target node lacks a [listener](../docs/security.md#listeners) of the source. It is shown only then | |
+| users | A move back leaves a block behind | The source [blocks a user](../docs/security.md#the-lease) that the target does not. It is shown only then, and `retire` is refused too |
+
+The trial includes [a margin for growth](../docs/operations.md#when-a-disk-fills-up), and assumes that records do not compress.
+With `--accept disk`, a partition stays on the source until it fits.

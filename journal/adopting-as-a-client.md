@@ -102,3 +102,37 @@ The patches `front-*` and `write-back-*` in `tools/sim/mutants` each leave a rul
 - Kafka does not know the producers of held batches. One that turns to Kafka with a retry in flight stores it twice, so applications must restart.
 - A forwarded batch that Kafka lets expire before it is imported is never acknowledged.
 - While fronted, a fetch from beyond Kafka's end waits, and is called out of range only after the cut.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Steps and promises
+
+| Step | What happens |
+|---|---|
+| `baton check-kafka FILE`, `baton init --adopt FILE` | Baton copies everything. Wait until `baton status` shows no problem |
+| Restart each application with Baton's addresses | A group's new members wait until its last has left Kafka. The group then pauses for seconds, and Kafka refuses any late member |
+| `baton move start --from kafka --to new` | A topic that has had no direct writer for a minute (`adopt.quiet.ms`) is **fenced**: Baton takes away others' right to write it on Kafka. It is then cut, and held. `move status` names topics with direct writers, and groups that are still on Kafka |
+| `baton move back` | Kafka takes the writes again, and gets its ACLs back. Applications stay on Baton |
+| `baton move report`, `move release`, `retire kafka` | Baton takes the remaining groups, which must have no members on Kafka, and stops writing back. It cannot see consumers there that have no group. The fence stays |
+| Or `baton move start --from new --to kafka`, `move release` | This leaves Baton, and gives Kafka every commit. Stop the consumers first, and restart applications with Kafka's addresses once `move wait` ends. Kafka would store a running producer's retry again |
+
+Until `retire`, Kafka [decides topics, configs and ACLs](polling-a-source.md), and Baton passes such changes on, for which its user needs those rights too. While a topic is cut, only a change of its own configs through Baton makes it keep less.
+A topic that is deleted on Kafka stays on Baton once it has been cut. But Kafka drops its commits, and Baton has only those that it has been asked for, so delete none before the release. `DeleteRecords` is refused on Baton until then. Topics with `LogAppendTime` or unclean elections are refused, and groups' configs are not copied.
+An unclean election stops a partition's copy and writes: leave Baton, and its topic is copied afresh.
+
+**Where ACLs do not decide,** as without an authorizer or with a cloud's roles, take direct writers' access away yourself, and start the move with `--accept clients`. ACLs never stop a super user.
+The fence adds a denial for each user who may write the topic. It replaces a grant to `User:*` by narrower ones. Pause any tool that reconciles ACLs.
+**From then on, change ACLs through Baton.** Kafka itself ignores an ACL that equals one of the fence's, and the deletion of a grant that was replaced.
+
+**After leaving, recreate each group that only assigns,** before its consumers start: export its offsets with `kafka-consumer-groups`, delete it, and reset it from the file.
+It has had Baton as a member, so Kafka would expire its offsets after `offsets.retention.minutes`, however lately they were committed.
+
+| Promise | Here |
+|---|---|
+| One writer | As firm as Kafka's access control. A direct write after the cut fails the report, and Baton lacks it |
+| No wait over 3 s | At a cut. Before it, Kafka's outages are Baton's, and a producer gets one batch through for each round trip |
+| Going back | Until the release, while Kafka keeps up: a partition writes back one merged batch for each round trip. The status says if the way back is lost. A group that is still on Kafka then reads again from where the two logs differ |
+| Groups | Consumers that only `assign` move at the group's first commit on Baton, and Kafka then refuses the others' commits: repoint them together. Until a group moves, Baton shows its offsets but no members. If Baton is away for 30 minutes, Kafka admits members again, and the status names the group |
+| Transactions | Stop such applications on Kafka, and start them on Baton after the release |

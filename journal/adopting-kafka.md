@@ -116,3 +116,48 @@ on Kafka alone, before any move, and the host was stealing 63% of the CPU a few 
 - [Logins](adopting-logins.md) have their own list.
 - The report compares with one of Kafka's replicas, one partition at a time, through the node that was asked.
 - No test waits the ten minutes after which nodes disconnect from a retired Kafka. One scripted run did, and they stayed disconnected after a restart.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### What the plan refuses
+
+| Subject | Refused |
+|---|---|
+| Cluster | ZooKeeper; another release; the consumer protocol's preview before 3.9; unclean elections; a node that cannot log in to Kafka |
+| Logins | Kerberos; delegation tokens; optional certificates; tokens without a signature or audience; custom authorizers, principal builders and handlers; `allow.everyone.if.no.acl.found=true` |
+| Topics | [Configs that Baton lacks](../docs/kafka-compatibility.md#topic-configs), such as tiered storage; records from before Kafka 0.11; transactional producers |
+| Groups | Share and streams groups; configs other than the session timeout; about 200,000 offsets in one partition of `__consumer_offsets` |
+| Limits on clients | Brokers that allow sessions under 6 s or over 30 minutes, commits with over 4,096 bytes of metadata, transactions over an hour, or assignors of their own |
+| Room | Heaps too small for offsets or `max.message.bytes`. `--accept` overrides too little `disk`, and too few nodes for the `replication` |
+
+`move release` checks the held partitions, the cluster, logins and groups again, unless you add `--accept health`. Each cut checks its topic's configs and replicas.
+Below `metadata.version` 4.0 the release needs `--accept clients`, as Kafka can give no offset to a consumer that starts as its group moves. Hold deployments meanwhile.
+
+### If something fails
+
+| Fault | What happens, or what to do |
+|---|---|
+| A node, broker or controller fails in a cut | The cut goes on, or is undone. Writes wait about 2 s for a node, and 9 to 16 s for a broker |
+| One node loses Kafka's controller or a broker | Other nodes ask Kafka for it, and it drains until the link is back. `baton status` names it. Send commands to another node |
+| No node reaches Kafka's controller | Writes go on while most brokers answer, or all that hold the topic. Nothing expires. With logins on, Baton stops serving after the lease, 30 s by default |
+| A controller is replaced | Running nodes follow. Put its address in every copy of the file, and repeat `baton init --adopt` |
+| No node reaches any of Kafka | Writes time out after 10 s, released partitions' too, and offsets after 3 s |
+| An unclean election | The report fails. Move the topic to `kafka` and back, which gives up the records that Kafka lacks |
+| Kafka is lost for good | `baton abandon kafka` lists the losses, and `--accept-loss` goes on. Moved partitions lose nothing. Groups lose their offsets before the release |
+| Most of Baton's disks are lost | [Recover](../docs/recovery.md#if-most-disks-are-lost), and then move held topics to `kafka` and back |
+
+### Limits
+
+- **Stop transactional applications** before their topics move, and start them once Kafka is off. The plan refuses a producer that has written in the last minute.
+  Idle ones need `--accept clients`. One that only commits offsets may run until the release.
+- A cut is like a broker's restart, with waits of 1 to 2 s, and [up to 5 s in the first large wave](adopting-clients.md). Producers without idempotence can repeat or reorder records.
+  Baton cannot see Kafka's clients, so check yours against [the known issues](../docs/known-issues.md#adopting-kafka).
+- A topic's partitions change sides together, up to 1,000 at a time, so one that is stuck holds back the rest. `--share` splits topics: those stay held, and **kafkajs can drop messages** to them.
+- A compacted log is read twice before its cut. If Kafka's cleaner has removed a tombstone or a marker ahead of the copy, the topic is copied afresh.
+- Copied records age as on Kafka, by the newest timestamp that can share their segment.
+- Baton takes batches of up to 32 MiB, and until `retire` none over `segment.bytes`.
+- In the hold, scheduled messages are refused, compaction keeps tombstones, and an upgrade needs `move pause`.
+- [Health gates](../docs/migration.md#health-gates) hold cuts back, and the limit on waits also the start of copies. It takes Kafka's writes to wait 15 times as long as a request queues there. History is always copied first.
+- No other cluster can link to the realm until Kafka is retired.

@@ -51,3 +51,19 @@ That remedy was followed once by script: Kafka's migration, and then an adoption
 - Kerberos, delegation tokens, optional certificates, and custom handlers such as Strimzi's for OAuth.
 - Nothing proves that the operator's JAAS entry or authorities are the brokers'.
 - The check cannot weigh disks and heaps, or see clients.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Logins and TLS
+
+The file has a super user's client properties. Its consumer quota paces the copy. Lines that start with `controller.` apply only to the controllers.
+Add the brokers' `super.users` and `allow.everyone.if.no.acl.found` lines, which Kafka hides.
+
+Baton stores only those lines, the addresses and the file's path. **Put the file at that path on every node,** until Kafka is off. Nodes take up changes within seconds,
+and until `retire` drop a user that you take out of `super.users`. To add one, change every copy and repeat `baton init --adopt`.
+
+Each listener of the brokers is served by [Baton's](../docs/security.md#listeners) of that name, without `_`, or else by its first. Clients and brokers must trust Baton's certificates.
+`check-kafka` prints the settings for SCRAM, [PLAIN](../docs/security.md#by-a-jaas-entry), mutual TLS and OAuth.
+You supply the JAAS entry and the authorities, which Kafka hides. If it has no authorizer, Baton gets ACLs that allow everything, until a broker or controller gains one. Those and the super users stay after `retire`.

@@ -119,3 +119,23 @@ A timer of the pacer's own shifted the simulator's draws, and three stories fail
 | A leader's disk fills to its last byte | 3 of 20 failed, before this change too | A bug. That member's write share of one byte made the partition refuse every batch. It now sets none |
 | A full leader with a hole, and a new disk | 9 of 20 failed before this change | The story also dropped the seal that seats the new disk. It now drops only a handover |
 | A node that loses a tenth of its packets gives up its leads in 2 s | None of 80 failed | It took 2.1 s, of which 1.7 to find it slow. Not fixed |
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### When a resource is short
+
+Copies of history, their checks, scrubs, `verify`, compaction, merges of packs and deletions of large files share what a node has to spare. That rate falls while a queue stands, and rises while none does.
+It needs no setting. A copy needs room at both ends, and on the way between them. It also yields to waiting writes on nodes with the same `host` or address. A node with no live writes yields only to those nodes and its link.
+
+| Resource | It is short when |
+|---|---|
+| Loop | The protocol loop always has work, or waits for a core. That slows only the storing of copies and compaction, down to 25 MB/s, which is about 5% of the loop |
+| Disk | Over a few seconds, most syncs take 25 ms longer than the quickest, or the store writes 85% of the time beside live writes. Or the store falls behind |
+| Link | Messages take 25 ms longer than the quickest, or 12 ms between regions, whoever fills the link |
+
+A resource that stays short still gives background work 5% of what it carries, so moves and repairs end. Consumers that are over a minute behind yield too, but together may always read as fast as the node writes. These do not wait for room:
+
+- History that is down to its last live copy. It still keeps within [`--link-rate`](../docs/migration.md#regions).
+- Merges and deletions on a disk that is nearly full, and merges that are far behind.

@@ -40,3 +40,30 @@ With 40,002 connected producers on three nodes of 512 MiB, three more nodes, and
 
 Handlers tested libraries in some 30 places. `ClientIdentity` now turns evidence into a set of traits when the evidence changes, and they see only those.
 `Origin` still sends its own flags between nodes.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### The list of clients
+
+This lists each client's id, user, host, listener, library, topics, rates and risks, and when each cluster last saw it. [The page](../docs/monitoring.md#the-web-page) shows the same.
+Processes that share a client id, user, host and listener count as one client, so give each application its own `client.id`. The JSON is an array of
+`clientId`, `user`, `host`, `listener`, `library`, `topics`, `moreTopics`, `groups`, `connections`, `messagesPerSecond`, `readBytesPerSecond`, `risks` and `lastSeenMs`.
+
+Until it restarts, a node remembers one client that has left for each 32 KiB of its heap, up to 100,000. A client shows 50 topics, 20 groups and 200 characters of each name, with `?` for a control character.
+
+A step that would harm a connected client names it, up to 200 of them, and is refused before it sends anyone on. `--accept clients` overrides that.
+An upgrade checks again before each drain, and halts. SIGTERM is never refused.
+
+| Risk | Client | Refused |
+|---|---|---|
+| skips when its node stops | A group member of kafkajs, kafka-go or an unnamed library, or of a Sarama that is not committing, that has [a partition with records and no commit](../docs/clients.md#when-a-member-must-rejoin) | A drain, upgrade, decommission or `retire` of the node that takes its heartbeats, or kafkajs's fetches |
+| reorders, or fails, when its node stops | A Sarama producer before 1.50, or a [transactional](../docs/clients.md#transactional-clients) one | The same, of a node to which it writes |
+| hangs when its node returns | A [transactional](../docs/clients.md#transactional-clients) kafka-python with its default `client_id` | The same, but not `retire` |
+| loses writes when its node stops | A producer without acknowledgements, of Sarama or an unknown library | As for Sarama |
+| repeats a transaction when its node stops | A kafkajs client that commits offsets in transactions | The same, of a node from which it fetches |
+| skips at a new leader | A KIP-848 consumer of Java before 4.0 | The same, of a node from which it fetches, and a move of its topics |
+| listener missing | One whose [listener](../docs/security.md#listeners) some nodes lack | The same, of the last nodes that have it, and a move of its topics to one that lacks it |
+
+The other risks need a fault too, or cost only time, so they refuse nothing. A missing idempotence is one of those.

@@ -82,3 +82,19 @@ Timers and late replies refer to a request after its answer, so a pooled one cou
 - **That extending Netty's `Socket` was free.** It saves a cache miss for each call, but inherits equality by descriptor. A second close of a socket took the one that had
   its number now out of the loop's set, which could then never be closed. No test noticed. Error Prone's warning about `==` led to it.
 - **That the slowest writes were the servers'.** In four of six runs the slowest came in the first tenth of a second. The load ran its timing code for the first time then. It now runs it in the warm-up too, and since then that happened in one run of five.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Differences from Kafka
+
+| Subject | In Baton |
+|---|---|
+| ApiVersions meant for another node | It is served if the cluster id is right |
+| A KIP-848 member of an unknown group | Its heartbeat gets `UNKNOWN_MEMBER_ID`, so it joins again. Kafka's `GROUP_ID_NOT_FOUND` would end it |
+| Fetch sessions | A connection has one, which ends with it |
+| Long polls | They may end early, when another request queues behind one or the node has just gained partitions. A busy node may hold a small answer for up to 8 ms after the last, 64 ms while writes wait as long, or 200 ms while its network or CPU queues |
+| SASL out of turn | It gets `ILLEGAL_SASL_STATE`, and the connection is closed |
+| Admin requests | A connection's changes are made one at a time. A node that cannot confirm the catalog, or has stood still for 2 s since the request arrived, refuses a change with `NOT_CONTROLLER` (DeleteRecords: `NOT_LEADER_OR_FOLLOWER`), and it can be sent again. So it does with an older connection's first request after such a stall, for twice the stall's length, up to 2 minutes, and 10 s more. DescribeConfigs answers a repeated resource once |
+| Deleting a topic | It is answered once the name is free again, or after 30 s |

@@ -98,3 +98,31 @@ excused each of those alone, and now counts the nodes in service by zone. The se
 | An offer may use half of a full disk's reserve | Nothing can free that disk |
 
 A node maps keys for one pass as a leader and one as a checker at a time, at the pace that live writes leave room for.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### The promise in full
+
+In a [compacted topic](../docs/kafka-compatibility.md#compaction) that record survives, across any number of moves, and no record changes its offset. Records are removed only
+once a second member has chosen the same ones, and every member has fsynced the rest. A member whose disk is too full for that
+keeps what it had instead, while a majority and `min.insync.replicas` go on. It frees each part only once it has fsynced what replaces it, so no swap costs a live record a copy.
+
+- A tombstone goes only after its key's older values, and `delete.retention.ms` later. So a consumer that reads from the start to the end within
+  that time has the right table, whichever replicas it meets. A slower one can keep a deleted key.
+- With `compact,delete`, retention removes a key's latest record too.
+- A [forgotten producer's](../docs/guarantees.md#3-a-retry-is-stored-at-most-once) batch with old timestamps fails if it is not found, as compaction may have removed it.
+
+### Configs
+
+With `cleanup.policy=compact`, a topic keeps [each key's latest record](../docs/guarantees.md#8-compaction-keeps-each-keys-latest-record) and ignores its retention. With `compact,delete` both apply, in turns: records that expire during a cleaning stay until it has reached them, unless a disk is filling.
+As in Kafka, a record with no key gets `INVALID_RECORD`, and `DeleteRecords` gets `POLICY_VIOLATION` unless the policy has `delete`.
+A `DeleteRecords` ends a pass whose records it removes.
+
+- Ages count from the append, not from a record's timestamp. A scheduled record counts from its delivery, and no tombstone cancels a pending one.
+- The newest records are cleaned too, with no later write. A partition's last stable record always stays, even a tombstone.
+- Records with no key, from before the topic was compacted, stay.
+- **A partition's compaction pauses** while a member is down, while its history is copied to other nodes, or while most of a [hold's](../docs/migration.md#the-hold) source is out of reach.
+  It grows meanwhile. After 30 s, `status` and [a metric](../docs/monitoring.md) say so.
+- A replica serves a compacted topic only if it has reached its leader within an eighth of `delete.retention.ms`, which counts as 1 to 60 s.

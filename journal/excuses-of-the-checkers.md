@@ -60,3 +60,60 @@ In that run, with eight nodes on three cores, one window of 18 failed: a deliver
 | The pipelines' 15 s and errors near faults, and the clients that are left out where nodes stop | Not run on Kafka |
 | The bench's limits are options, and trials of faults set none | They run on busy machines. `waits` judges time |
 | The simulator beyond the fault bound: no progress, torn transactions, revived nodes, two wrong clocks | Nothing more is promised there |
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Faults on real processes
+
+`scripts/faults` breaks two linked clusters under the bench's load while partitions move. It kills, freezes and slows
+nodes, drops their packets, fails their fsyncs, and fills, wipes or damages their disks. It needs `nft`, `ip`, `gcc`,
+and root or unprivileged user namespaces.
+
+```sh
+scripts/faults list                          # the named scenarios
+scripts/faults kill blackout-both            # some of them; `all` takes about two hours
+scripts/faults random --minutes 60 --seed 1  # overlapping faults
+scripts/faults random --retention-minutes 4  # the same, while records expire
+scripts/faults transactions-move transactions  # an exactly-once pipeline with zombies: moved, then broken
+scripts/faults waits --load depot            # fails on a wait of over 3 s, or at a silent node 33 s for open connections and 13 s for pipelined plain writes
+```
+
+A trial passes if the bench's checks hold, no send fails, each fault was felt, and the realm heals. A failed one keeps
+its logs and disks under `$TMPDIR`: save them, since a seed does not fix the timing. Killing a process loses no written
+page, so only the simulator shows that fsync is called when it should be.
+
+### Stock clients
+
+[Unmodified client libraries](../docs/clients.md) run side by side, and record what they sent and got back. A checker that
+shares no code with Baton holds that record against the promises, and excuses only what a library's retries do.
+A pause or cut of a few seconds excuses no failed, lost, doubled or reordered message. It needs `micromamba`, `apt-get`, `npm` and Node.js 20. `table` and `faults` judge waits. Each keeps seven to nine cores busy, and fails if it is short of them. They take about
+25 minutes, since Sarama 1.45 can hold each drain for 6.
+
+```sh
+scripts/clients short                     # about 2 minutes
+scripts/clients moves                     # no node stops, so also the clients that hold up a drain
+scripts/clients table                     # moves, an upgrade and faults; also --secure and --publish
+scripts/clients compacted                 # each library reads compacted topics through a move and back
+scripts/clients adoption                  # from Apache Kafka, back, and from it again
+scripts/clients table --transactions      # or another form: exactly-once pipelines, with aborts and zombies
+scripts/clients faults /tmp/run --seed 7  # random faults, keeping the record
+scripts/clients faults --steps dropped-move  # a move into a firewall; or rejected-move
+scripts/clients check /tmp/run            # judges it again
+```
+
+### The comparison with Kafka
+
+`scripts/compat compare` sends 40,000 seeded requests, at every version, to Baton and to one Kafka broker. It fails if
+the differences are not exactly [those listed](../docs/kafka-compatibility.md#field-by-field). Its groups have one member, and
+no request waits. It sends a batch again if Baton takes it for an old copy of a refused one. `scripts/compat tools` runs Kafka's tools during a move, and `scripts/compat timing` times admin jobs
+on a large realm.
+
+### Options of the tests
+
+| Command | What it does |
+|---|---|
+| `scripts/test` | Runs the unit and end-to-end tests, with one adoption of a real Kafka in each way. One starts Kafka 2.8, on a JDK 17. Arguments go to Maven, and `-Dbaton.seed=$RANDOM` varies the property tests, and `-Dbaton.story.seed=N` the simulator's stories. `-Dbaton.chromedriver=PATH` adds the page's test in Chromium |
+| `scripts/test -Dbaton.adoption=true` | Adds the long tests of [adopting a real Kafka](../docs/coming-from-kafka.md). `KAFKA_VERSION=3.9.1` chooses its release: from 3.9 on, and for `-Dit.test='ClientRunbookIT,Fronted*IT'` from 2.8 on |
+| `scripts/measure adopt-faults` | Adopts each accepted release of Kafka under load, while brokers, controllers and nodes are killed. Each takes 5 minutes, and `KAFKA_RELEASES` chooses some |

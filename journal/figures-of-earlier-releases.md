@@ -40,7 +40,7 @@ HEAP=2g scripts/measure stress --scale 0.1 --rate 60000   # Or 150000.
 
 ## Feature level 5
 
-Commit e6fde56c took turns with dee16b6c, which lacks [its fixes](../CHANGELOG.md#feature-level-5). Every run passed
+Commit e6fde56c took turns with dee16b6c, which lacks [its fixes](../CHANGELOG.md#010-levels-3-to-5). Every run passed
 the bench's checks, with no client error or rebalance. The later sections are of builds without those fixes.
 
 | What | e6fde56c | dee16b6c |
@@ -225,3 +225,27 @@ Four nodes move to five, and share 10 cores of a busy Intel Xeon virtual machine
 
 Set `SERVER_CORES` and `CLIENT_CORES` to the same ten, and `OLD_NODES=4 HEAP=1g BACKLOG_MB=250`. [The journal](stalls-on-ten-cores.md) has every run with its build, and the causes.
 [On seven cores](stalls-on-seven-cores.md), earlier builds missed the 3 s in every move.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Compaction and transactions
+
+| 1,500 MB, of which 37% stay, on three nodes | Baton | Kafka |
+|---|---|---|
+| MB a second for a core | 66, 68, 60 | 138, 139, 133 |
+| Seconds, beside 15,000 messages a second | 20, 20, 27 | 5.2, 5.0, 4.7 |
+| Their acknowledgement p99, ms | 20, 21, 20 | 47, 42, 57 |
+| The same with no compaction | 16, 22, 17 | 39, 41, 43 |
+
+| One producer's transactions a second | Baton, Java 4.4 | Kafka with fsync | Baton, Java 2.8 | Kafka with fsync |
+|---|---|---|---|---|
+| A record in 1 partition | 283, 277, 326 | 12, 14, 15 | 272, 214, 256 | 15, 17, 16 |
+| In 3 partitions | 207, 192, 220 | 8, 9, 9 | 121, 121, 117 | 12, 12, 12 |
+| In 1, and an offset | 246, 163, 231 | 4, 4, 4 | 155, 115, 131 | 4, 4, 5 |
+| In 3, and an offset | 123, 145, 140 | 3, 4, 4 | 90, 90, 81 | 4, 4, 4 |
+
+This is `SECONDS_TIMED=8 scripts/measure [--on kafka-fsync] transactions`, which times each shape for 2 s. The transactions run back to back, so Kafka's default
+back-offs cause much of the gap. With those at 1 ms, it was [3.4 to 7.5 times](transaction-coordinator.md#speed) on a busy machine.
+The figures are those of 0.7.0. Java 4.4 is now [5 to 23% slower](bugs/refused-batch-fences-other-transaction.md).

@@ -59,3 +59,26 @@ They then forget their positions, and go on from their commits. So the old node 
 A rejoin within 2 minutes of a change, or of being sent on, is no rebalance: the generation and the assignments stay, unless the topics' partitions have changed.
 From just before it, consumers of that address, user and client id get no records for 1 s, or up to 4 s if several rejoin.
 A fetch names no group, so that cannot be narrowed. Their answers still give the true end, and nothing is skipped.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### When a start is known
+
+kafkajs, kafka-go and a Sarama consumer that commits nothing follow a coordinator only by rejoining their group, and kafkajs a leader too.
+They then forget their positions, and go on from their commits. So the old node forwards them until they have
+commits on all their partitions, or it is drained, slow or asked to `retire`. A rejoin within 2 minutes of a change is no rebalance, unless the topics' partitions have changed.
+
+Where a group member that has rejoined has no commit, and the partition has no record from before its generation, OffsetFetch gives it the partition's first offset.
+One that began at the end of older records is given that end. A group that has never committed on the topic gets either only if it is at most 100 records back, and can then read those twice.
+A commit of an earlier generation counts only where the partition was empty. A reset does not count, but kafkajs's `admin.setOffsets` is a member's commit.
+
+Nodes learn where a member began from the first look-ups and fetches of its client id, so give each consumer its own. As Sarama requires, a group must not share its `Client` with another consumer. The start stays unknown if:
+
+- a consumer of that client id starts elsewhere in the partition at about the same time,
+- the partition's leader or the group's coordinator changes in the member's first second or so,
+- it is kafka-go, whose fetches cannot be told from those of a consumer outside the group,
+- it is Sarama, and its coordinator leads none of its partitions that have records and no commit,
+- it is Sarama, and was paused before its first fetch, or began over 5 s after it asked for its commits, or
+- it is kafkajs, and has neither the default assignor nor the default client id.

@@ -57,3 +57,34 @@ The table alone, on a loaded machine, so the times are rough. Each batch is chec
 
 Fixed rows of 64 bytes would spare the unpacking, but hold five batches from one node, and every move gives each producer ten from two.
 Under the old rules, both builds gave the same verdicts and snapshots over two million random batches, with evictions and ageing.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### What a retry is told
+
+- A batch that is refused as out of sequence, too large or scheduled too far ahead is not stored later by a copy that
+  was still on its way.
+- A retry gets its first offset back. The partition remembers the offsets of a producer's last few batches, and searches
+  the log for an older one. If the log cannot be read, or the search [costs too much](../docs/limits.md#back-pressure),
+  it is not acknowledged. Java and librdkafka are told that its sequence is taken. They reuse none that Baton would acknowledge, so they report
+  success with **offset -1**. Any other client gets an error that says "perhaps stored".
+- A partition remembers every producer that has written in the last hour, and [refuses new ones](../docs/limits.md#a-realm)
+  rather than forget one. Given room, it remembers a producer for 26 weeks.
+- From feature level 11, a producer that must make room leaves [its last batch](../docs/limits.md#a-realm) behind, and later goes on from it.
+- Once that is forgotten too, its batch is never stored, and is acknowledged if the search finds it. If it is certainly not in
+  the log, Java and librdkafka send it again in a new epoch. Otherwise that send fails.
+- A producer carries on when its topic is deleted and created again.
+
+### Limits
+
+| Limit | Value | Past it |
+|---|---|---|
+| Users, ACLs, and a cluster's own blocked users | 50,000, 100,000, and 1,000 | Adding more is refused |
+| Different changes of one topic, user or ACL that wait at once | 1,000. They are made one at a time | `REQUEST_TIMED_OUT`, with no effect |
+| Idempotent producers that are remembered | 250,000 on a partition, or one for each 4 KiB of a heap under 1 GiB. A node also forgets them beyond one for each KiB of heap. One counts twice from a final refusal until its next batch | Those idle for an hour [make room](../docs/guarantees.md#3-a-retry-is-stored-at-most-once). Until one is, others get `NOT_ENOUGH_REPLICAS` |
+| Last batches of idle producers beyond those | Four for each that the partition remembers | The oldest are forgotten. Unless it is Java or librdkafka, such a producer's sends there fail until it is replaced |
+| Producers that have skipped a sequence | 50,000 on a partition, and one for each 4 KiB of a node's heap beyond four on each | The oldest must retry for 10 s more before it gets `OUT_OF_ORDER_SEQUENCE_NUMBER` |
+| Deleted topics whose producers can carry on under the same name | The last 1,000 | `OUT_OF_ORDER_SEQUENCE_NUMBER` |
+| Pending scheduled messages, at 8 bytes of memory each, and 128 for each unbroken run of an open transaction's | An eleventh of a node's heap, up to 24 million at 2 GiB. A partition may have half of that | `NOT_ENOUGH_REPLICAS` |

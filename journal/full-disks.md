@@ -45,3 +45,18 @@ The choice above had a price: one full disk stopped all its partitions, where on
 
 A leader must store what it takes, so it hands over while its disk is only low. That mark got a hysteresis, or the balancer would have handed the lead straight back.
 `min.insync.replicas` does not count a full member. The member's journal still takes every entry, inside the reserve.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Margins
+
+A node keeps a **reserve** for starting, elections, commits, deletion and retention: a fifth of a small disk, and
+otherwise 1 GiB plus half a percent of the disk, up to 16 GiB. That is 6 GB of 1 TB.
+
+A node gets a partition only if all its history fits, beside the copies still to come and a margin for growth: an
+hour's writes as far as retention keeps them, but from a sixteenth to a quarter of the size. Otherwise the partition
+stays where it is, or stays degraded, and `baton status` says so. Disks may differ in size, and are filled to equal shares.
+
+A node refuses to start if its journal is not where the setting says, or if one disk is a copy from before the other's last checkpoint.

@@ -64,3 +64,31 @@ A hash picks each heir from the two followers, which adds a point or two at 400 
 `BusyLinks` already spaces a node's envelopes by its number of busy peers. In `tenth`, moved to twelve nodes, the worst wait was 1.33 s with either, and the move took 29 s with four peers and 31 s with eight. Real machines have not been measured.
 
 **Existing realms.** Only new seats follow the ring, and the balancer does not look at it. So an upgrade moves nothing, and partitions keep their four peers until they move to another cluster.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Drains and decommissions
+
+A drained node leads nothing and has no clients, but still votes and stores. Kafka's tools show its replicas as offline.
+In a small realm, a drain usually takes 5 to 20 s. It copies nothing, unless a topic's `min.insync.replicas` cannot spare the node: those
+seats go to other nodes first. A node that then goes down keeps its seats for 5 minutes.
+
+Moves, repairs and decommissions wait rather than give a drained node a seat, or crowd a partition into another zone.
+
+| Command | What it does |
+|---|---|
+| `baton drain NODE...` | Drains the nodes until `undrain`, through restarts too, and waits until they are safe to stop |
+| `baton safe-to-stop NODE...` | Exits with 0 if the nodes may be stopped together, and otherwise lists the reasons |
+| `baton undrain NODE...` | Puts them back. Their load returns gradually |
+| SIGTERM | Drains the node for at most 25 s, answers the writes under way for at most 11 s, stays up to 3 s for those of its leaders, and stops it. It skips the drain if no node can take over. Give a supervisor 40 s before it kills |
+
+Nodes are safe to stop when an operator has drained them, even if they are down, and when they lead nothing, no client depends on them, nobody needs their records, and every
+partition keeps a quorum that has caught up, and its `min.insync.replicas`, without them **and without all other drained nodes**. So if a topic needs every node of its cluster in sync, lower that config or add a node before a drain or an upgrade.
+
+The answer is no if a running node or a partition's leader does not answer.
+
+`baton decommission NODE...` drains the nodes, moves their seats to others, and returns when they may be switched off
+for good. It works for dead nodes too. It is refused if their seats would not fit on the other disks, or if fewer than three nodes would be left, or fewer than the
+replication factor of a topic that the cluster has, keeps standbys of, or a move is to bring. It waits while any partition has no leader. If it is interrupted, run it again, or call it off with `baton undrain`, which also ends a command that still waits.

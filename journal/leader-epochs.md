@@ -80,3 +80,20 @@ higher one: a member's if any topic was deleted before this one was created, and
 librdkafka can deliver records twice if a fetch overtakes its validation. So it is given the highest possible offset for an epoch that neither event has followed.
 
 A partition remembers the ends of its last 64 epochs that had records. An older epoch is said to last until the next that it remembers.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### What clients see
+
+| Event | Epochs afterwards | The consumer goes on from |
+|---|---|---|
+| A topic is deleted and created again | Above the deleted topic's, for the last 1,000 names | The new topic's start |
+| Most of a partition's members restart together, and were [restored](../docs/recovery.md#backups) | At least the seconds since 2025, after any such restart | The end of the restored records |
+
+Validation can make Java's KIP-848 consumer throw from `poll()`, after which its group may skip records. So Metadata gives Java 4
+an epoch of -1, except for a day after one of those events. Within that day, a change of leader exposes it as on Kafka. Later, each connection's first fetch gets
+`FENCED_LEADER_EPOCH` with the epoch, so that a consumer that was away validates too. A connection that has produced, or whose client id starts with `producer-`, always gets epochs.
+
+An epoch can rise while its leader stays. A fetch of librdkafka then gets `FENCED_LEADER_EPOCH` once, which pauses that partition for its `fetch.error.backoff.ms`.

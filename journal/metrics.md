@@ -51,3 +51,96 @@ So even the whole wait at the node can be a fifth of the application's, and only
   one of 30 ms: producers that wait send few batches. The page and the alert now go node by node.
 - **That reflection would be cheap beside encoding.** On that Metadata answer it took 2.6 to 4.7 ms of CPU, encoding 1.3 to 5.9 ms, and
   parsing again 2.4 to 5.7 ms. So Metadata has a plain loop of its own, which took 0.05 to 0.06 ms.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### What each figure covers
+
+| They say | Metric | Meaning |
+|---|---|---|
+| Writes wait (from 1 s) | `baton_write_longest_wait_seconds` | The longest time from a write's bytes reaching the node's socket until its answer. It shows while it lasts, also for bytes that the node has not read, and can be 0.25 s short. A quota's delay does not count |
+| Records are old when stored (from 3 s, under strain) | `baton_record_age_seconds` | The longest time from a batch's own timestamp until its answer, or 0 under 1 s |
+| Short of CPU, disk speed or network | `baton_spare_ratio` | What is spare of the `loop`, `disk` and `link`. At 0 it is [short](../docs/limits.md#background-work). A short loop makes the link look short too, so the status then names only the CPU |
+| Background work is slowed | `baton_background_yields` | 1 while copies, checks, compaction or merges are held back for a resource that is short |
+| Members are out of sync, or former members and standbys are behind | `baton_replicas_lagging` | The node's replicas that lag, or lack history that no handoff is copying, by `role`: `member` or `former_or_standby` |
+| Standbys are so many seconds and records behind (from 1.5 s) | `baton_hold_lag_seconds`, `baton_hold_lag_records` | The [lag of a hold](../docs/migration.md#the-hold), for the whole realm, so take the `max`. `baton_hold_partitions_unmeasured` counts those that it leaves out |
+| Handoffs wait | `baton_realm_handoffs_held_up` | Clusters whose next handoffs wait for a node. The status names it, and what it has to spare |
+
+Applications can wait far longer than any node sees, as a producer sends only a few requests at a time and keeps the rest. Only the age of records shows that.
+It is as true as producers' clocks and timestamps: a replay looks like a wait, and batches over 5 minutes old are ignored.
+
+Buckets run from 0.25 ms to 10 s, but all except the journal's are measured in whole milliseconds. The two from a seal
+compare two nodes' wall clocks.
+
+| Metric | Meaning |
+|---|---|
+| `baton_fetches_total`, `baton_fetched_bytes_total` | Consumers' fetches that this node served, empty ones too, and the bytes of their batches, compressed as stored |
+| `baton_responses_total` | Answers, by Kafka's names for the `api` and the `error`, such as `Fetch` and `OFFSET_OUT_OF_RANGE`. An answer counts once under each distinct error in it, however many partitions have that error, or else under `NONE` |
+| `baton_throttles_total` | Requests and connections that went over a [quota](../docs/limits.md#quotas), by `quota`. The log names some of their clients |
+| `baton_failed_logins_total` | SASL logins refused for their credentials or mechanism. Failed TLS handshakes and the admin port are not counted |
+
+A request with no answer is not counted: a write with `acks=0`, or one whose connection closes first. A series of
+`baton_responses_total` appears with its first answer, so `rate` misses those before its first scrape. Some errors are
+routine, such as `MEMBER_ID_REQUIRED` when a consumer joins and `NOT_LEADER_OR_FOLLOWER` in a move.
+
+A node whose protocol loop is stuck still answers a scrape, after 2 s: `baton_ready` is 0, and the gauges that need the
+loop are NaN.
+
+### Every field of the admin API's answers
+
+| Request | Body | Effect |
+|---|---|---|
+| `POST /v1/init` | optionally `autoCreateTopics`, or `adopt`: `bootstrap.servers`, `bootstrap.controllers`, `super.users` and `properties.file` | Only the first of `seeds` accepts it, once all seeds are connected |
+| `GET /v1/audit` | | `confirmed`, and `actions` of `timeMs`, `operator`, `host`, `node`, `request`, `body`, `outcome`, `reason`, `attempts` and `firstTimeMs` |
+| `GET /v1/users` | | Each user's `name`, `superUser`, `mechanisms`, and whether it is `blocked` in the answering node's cluster |
+| `POST /v1/nodes/decommission` | `{"nodes": [1001]}` | 200 only when they may be switched off for good. With `"step": "begin"`, 200 once they are leaving. Then repeat `"step": "finish"`, which an undrain calls off |
+
+| Field | Meaning |
+|---|---|
+| `node`, `stage` | The node that answered, and its stage: `starting`, `admitted`, `serving`, `retired`, or `lapsed` while it has no [lease](../docs/security.md#the-lease). |
+| `clusters` | For each: `name`, `store`, `retired`, `controller` (a node id, or 0), `nodes`, and `handoffsWaitFor`, which is empty unless they wait for a node. |
+| `clusters[].nodes` | For each: `id`, `zone`, `kafka`, `admin`, `stage` (or `down`), `leads`, `seats`, `build` and `maxFeatureLevel`. `duty` is empty, `draining`, `drained`, `leaving` or `removed`. `slow` is empty, or says why the node is [slow](../docs/architecture.md#slow-nodes). |
+| `clusters[].nodes[].load` | Its [waits and room](../docs/monitoring.md#waits-and-room): `writeWaitMs`, `recordAgeMs`, `shortOf` (any of `loop`, `disk` and `link`), `backgroundYields`, `laggingSeats` and `laggingCopies`. |
+| `featureLevel`, `topics`, `partitions`, `scheduled` | The realm's level, and counts of users' topics, partitions and pending scheduled messages. |
+| `unavailable` | Partitions with no serving leader, with fewer members up than their `min.insync.replicas`, refusing records for full disks, or sealed for over 2 s, internal ones included. |
+| `degraded` | Partitions with a member that is down, missing, or has yet to catch up. |
+| `moving` | Partitions in a healthy handoff. |
+| `hold` | Null without standbys. The `partitions` that have them, their [lag](../docs/migration.md#the-hold) in `ms` and `records`, and the `unknownPartitions` that it leaves out. |
+| `problems` | The first 100 unavailable or degraded partitions, and stranded `clients`: `partition`, `cause`, and `remedy`, which is empty if Baton needs no help. |
+
+Each element of `partitions` has its `name`, `cluster`, `leg`, `members`, `leader`, `leaderEpoch`, its `phase` in the
+latest move, and its `weight`, which is its load. `planned` has the nodes of its next leg, and `former` those that still
+hold records of earlier ones.
+
+| Field | Meaning |
+|---|---|
+| `id`, `from`, `to`, `startedMs`, `state` | The move, which is `running`, `paused` or `cancelled`. |
+| `confirmed` | `false` if the catalog was out of reach, so that a later move may exist. |
+| `planned`, `shadowing`, `sealed`, `draining`, `held`, `released` | The partitions in each phase, internal ones included. `counts` splits them into `users`, `internal` and `alreadyThere`. |
+| `wayBack` | The `partitions` that going back would return, `bytesToCopy` (-1 if not known), `heldPartitions`, `heldBytes`, any `obstacle`, and the `lag`, which is the status's `hold`. |
+| `onKafka` | While Baton is a client of Kafka: the `topics` that are written directly there, and the `groups` that have members there. |
+| `unsettled` | The partitions that may still change cluster. A pause or a cancel holds once this is 0. |
+| `gate` | Why a running move has paused by itself, or empty. |
+| `terms` | The options in force, and `back` for a move that undoes a wave. |
+| `progress` | `handoffsPerSecond`, `copyBytesPerSecond`, `copiedBytes`, `bytesLeft`, `secondsLeft` (-1 while it is held up), and `waitsFor`: the node and resource that the next handoffs wait for, if any. `link` has `roundTripMs`, `leastRoundTripMs`, and in bytes a second what nodes send `toTarget` and `toSource`, and their `limit`. |
+| `stuck`, `nodesDown` | What holds the move up, each with `phase`, `cause`, `remedy`, `sinceMs`, `count` and `partitions`, and the nodes that are down. |
+
+| Record | Fields |
+|---|---|
+| Plan | `from`, `to`, `hold`, `partitions`, `counts`, `bytes`, `replicaBytes`, `handoffSeconds`, `seconds`, `limitedBy`; `topics` of `name`, `partitions`, `of` and `bytes`; `checks` of `name`, `result` and `detail`; `clients` of `software`, `connections`, `example`, `risk`, `clientIds` (the first 1,000) and `moreClientIds` |
+| Report, verification | `madeAt`, `depth`, `verdict`, `bytesRead`, `totals` for each direction, `unmoved` counts by cluster, operators' `actions`, `stranded` clients, and `partitions` |
+| Partition | `name`, `verdict`, `flaws`, `cluster`, `leg`, `members`, `startOffset`, `endOffset`, `scheduled`, `bytesRead`, `handovers`, `target`, `expired`, and `groups` of `name`, `atSeal` and `now` |
+| Handover | `leg`, `from`, `fromNodes`, `to`, `toNodes`, `sealOffset`, `source`, `scheduled`, and after `abandon`, `missed` |
+| `missed`, also in the list of `abandon` | `records` that are lost for certain, `keptUntilMs` and `lastWordMs`, which are 0 if nothing is known. They speak of the log's end: `lacksEarlier` says that records before it are lost too |
+| `source`, `target`, `expired` | `records`, `bytes`, `digest` |
+
+`POST /v1/inspect` takes `depth` (`quick`, `moved` or `all`), `topics`, `bytesPerSecond`, a `run` number of your own,
+and `after`. It answers with up to 1,000 `partitions`, the number `remaining`, and `next`, which is the following
+request's `after`. A page is empty while a large partition is being read, and its `bytesAhead` and `bytesLeft` show the progress. Reading pauses 5 s after your last answer. A node runs eight inspections at once.
+
+`state` is `none`, `running`, `halted`, `finished` or `cancelled`, and `cluster` and `build` are as they were asked for.
+`done`, `wave` and `pending` are node ids, of which `wave` is the current restart set. `step` is its [step](../docs/operations.md#the-steps), and `reason` says why
+it waits or has halted. `restart` lists the nodes to restart now, once each, with their `id`, `cluster`, `zone` and
+`host`.

@@ -72,3 +72,25 @@ On real processes, with 24,000 partitions and four busy cores for all nodes, one
 - **Bounding every source with a busy disk kept a full one from relief.** On real machines a tenth of Northwind then moved at 9 handoffs a second, behind a source with 2% of its loop spare.
   Bounding only sources on a target's host missed the model's shared disk, and 2,060 were half moved. Now the disk must be clearly the scarcest, and `shared-disk` stays at 320. That has not run on real machines.
 - The guess was that the group shards needed a cost of their own. Spread among the rest, they need none, and it was that cost that ended a move at one a second.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Priorities
+
+[Its planners](control-state.md#the-controllers-duties) only propose handoffs. One queue sends them (`HandoffQueue`), in this order: repairs, rescues from
+stopping or slow members, relief of a node, an upgrade's loans, returning leaders and seats, a move, reassignments, and balance. Each node has a few under way, and a completion frees a place (`Windows`).
+Every priority keeps one place, so none starves.
+
+### The pace of a move
+
+Each node has a few handoffs under way, and begins the next as one ends. Partitions go first if their leader is full or has most left, or a member is down.
+`move status` names the node and resource that the next ones wait for.
+
+| A handoff waits while | Because |
+|---|---|
+| Its leader is handing over 8 partitions (128 if it is overloaded), or a new member is taking 16 | A node that is short of anything takes longer, and so gets fewer |
+| Its next leader has just taken a 32nd of what it leads, or less if its loop or link is over half used | Clients need time to follow. A new node thus doubles its load about every 3 s |
+| Its next leader, or most of its next members, have under 15% of their loop, disk or link spare, and the source has twice that | The partition is better where it is. Other nodes take a full one's seats and leads if their disks and heaps have room, so a weak target ends with less than its share. The last few percent of a move go on if they fit in what is spare. `move back` and `--accept health` do not wait |
+| A target with a busy disk or link has its limit of half-moved partitions: 32, or half as many as a target will lead | Those depend on both clusters. So with a long history, leaders follow the copy, unless the source needs relief sooner |

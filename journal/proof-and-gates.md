@@ -66,3 +66,29 @@ Two first guesses were wrong:
 - Each copy said from where it was whole up to its end. Copies that filled each other's holes then lost history that they had between
   them, and a follower with a hole, if it answered a moment after its leader, made acknowledged new writes look lost. Each now lists
   what it holds, and nothing written after the crossing is given up while its leg survives.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Heaps and gates
+
+A move is refused, and one that is under way waits, while any of these holds. `--accept` does not override them.
+
+| On a target node | Exceeds |
+|---|---|
+| Its own state, and its share of the routes, offsets, producers, groups and scheduled messages that are to come | Half of its heap. Three quarters, if the target has as many nodes as the source, and as large heaps |
+| The state of one partition from a larger heap | An eighth of its heap |
+| A batch that a moving topic's `max.message.bytes` and the source's heap allow | [A 48th](../docs/limits.md#one-request) of its heap |
+| A stored scheduled message, whose size is known to within 4 MiB | The same |
+
+| The gate closes while | `--accept health` opens it |
+|---|---|
+| So many target nodes are [nearly out of disk](../docs/operations.md#when-a-disk-fills-up) that the rest cannot spread the replicas | no |
+| The target's heaps are too small | no |
+| No source node is within reach | no |
+| Live writes wait longer than [`--max-wait`](../docs/migration.md#waves) | no, but `move limit` raises it |
+| The source has [stranded clients](../docs/migration.md#stranded-clients) | no, but `--accept clients` does, if given while it is closed |
+| The target's live, undrained nodes cannot spread three replicas over its zones | no |
+| Several target nodes are down, and over a third of them | yes |
+| A partition on the target has no quorum | yes |

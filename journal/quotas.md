@@ -32,3 +32,21 @@ All 25 stock clients ran through a move and back under one quota, of 9 kB/s prod
 - kafka-python's last batches expired after 120 s. Its sender takes a throttled connection for one that will wake it, and sleeps until the next send. It is now told of no throttle time.
 - The bound of 5 s was meant to rule out timeouts. But librdkafka without idempotence ignores throttle times and has no limit on requests in flight, so its backlog in the sockets can pass its 60 s.
   With a small backlog the node saw the close and dropped the rest. With a full socket the close lay behind the data, and 1 record of 400 was stored twice. This is open. A `ClientLivenessCheck` before each such batch would narrow the race.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Corners
+
+| Quota | Counts | Longest wait |
+|---|---|---|
+| `producer_byte_rate` | Produce requests, at the node to which they are sent. A batch that is sent on to another leader is free | 30 s, or 5 s if [a retry could harm](../docs/clients.md#when-a-partition-moves) the producer |
+| `consumer_byte_rate` | Fetched records. An answer has one second's worth, or one batch | 5 s, and then an empty answer |
+| `request_percentage` | Time on a client thread, and 5 µs for each unit of work, in percent of one thread | 1 s |
+| `connection_creation_rate` | New connections of an `ip`. Kafka's admin client can also set it for a user or client id | 5 s, after the login. An `ip` waits 1 s before its handshake and is then closed, unless the realm has a second cluster |
+
+- A connection that its producer has closed stays until its writes with `acks=0` have had their turns.
+- Each connection gets one request in per longest wait, so keep a producer's requests below what its quota allows in that time.
+- A producer that a retry could harm is not made to wait for 10 s after its node has lost a partition, or while that node is about to stop. It pays afterwards, for up to a minute.
+- A realm has up to 10,000 quotas, with names of 255 characters, and a node keeps count for its 20,000 latest tenants. `controller_mutation_rate` is refused.

@@ -81,3 +81,68 @@ knows of. The catalog remembers the highest, so it passes the others whatever th
 partition, so each new one starts with a leap too (`RecoveryJumps`).
 
 Before a partition goes on, coordinators abort what is undecided there (`RecoveryRound`). Aborts beyond the best log are found in the batches' headers (`StoredTransactions`).
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Beyond the bound
+
+Two commands give up data on purpose, and list their losses first. Neither splits a partition into two logs, even if it
+is run several times at once or cut short.
+
+[`baton recover`](../docs/recovery.md#if-most-disks-are-lost) gives up only what the lost disks alone held, and gives no new
+record an offset that a lost one had. From a [backup](../docs/recovery.md#backups) that predates an earlier recovery, that holds
+**only if most nodes' clocks are right, then and now**. It keeps all of the best surviving copy, whose end may never have
+committed, and may stand under offsets that lost records had. Lost disks that turn up do no harm, unless **every** member of a cluster's
+[control partition](../docs/architecture.md#the-control-plane) comes back on one, which is a cluster restored from backups.
+
+[`baton abandon`](../docs/recovery.md#if-a-cluster-is-lost-for-good) carries on without a whole cluster. It
+gives no new record a lost one's offset either. No other promise above holds across it. **A cluster that is only cut off** goes on
+acknowledging writes, which are lost, so stop its nodes first.
+
+### Corners of `recover`
+
+1. If a lost disk can be found, start its node on it. Nothing is lost then, and there is nothing more to do. If the node has
+   meanwhile run on an unmarked [snapshot](../docs/recovery.md#backups), its own disk counts as restored too: go on, and `recover` keeps its records.
+2. Start every node of the realm, with its id and an empty data folder if its own is gone, on any machine. Make sure
+   that no old process with that id runs. If the address has changed, the command tries the old one, and asks for `--stopped`
+   unless it [can see](../docs/recovery.md#if-a-cluster-is-lost-for-good) that nothing runs there. It also waits until most nodes' clocks agree to a minute. A node whose copy of the catalog is old names one to ask instead.
+
+- New records begin after a gap, at 5 million times the seconds since 2025, so a group's lag looks huge until it has crossed the gap. Older
+  records that no disk holds become a gap too.
+- Consumers and idempotent producers go on by themselves. Lost commits, deliveries of scheduled messages and deletions are undone, so some records come again.
+- Records that outlived a bad journal are kept, even beyond the best copy. Its commits, scheduled messages and deletions of
+  records may not be.
+- Compacted records are rebuilt from any file that has them from before or after a pass, which can undo a key's deletion. That raises the
+  [feature level](../docs/operations.md#the-feature-level) to 10. An entry of the list that says "unless" has yet to be searched for, and only a later one without it is a loss.
+- If the catalog was recovered, every partition that is created from then on starts after a gap too, as it may have a forgotten one's
+  name.
+- A partition with no copy starts empty. A `groups-N` then collects its groups' commits from all other partitions, and until each has answered, requests for
+  those offsets get a retriable error. A group that was deleted just before the loss can come back.
+- If a lost disk turns up, its node may be started on it. It drops the records that were given up, so copy the folder
+  first if you want those.
+
+If **every journal** is damaged or gone, no node has the catalog. Stop the nodes, and treat their folders as [backups](../docs/recovery.md#backups), from step 2. Each then takes
+back the store that it had set aside, which has a copy of its last checkpoint.
+
+If you do not need a stopped topic, do step 2 and delete it instead.
+
+Do not skip step 2. A node finds out by itself only if its files are copies that lie where the originals did, on the same machine or volume, or if a node
+that has kept running, in any cluster, tells it within 2 s. **Otherwise a volume's snapshot looks like a loss of power, and a
+copy on another disk like a move.** A cluster of those serves its old state, and gives lost offsets to new records.
+Only [some consumers](../docs/kafka-compatibility.md#leader-epochs) notice, and the others skip those records.
+
+### Corners of `abandon`
+
+1. Stop the lost nodes for good. A cluster that is only cut off would go on acknowledging writes that are then thrown away.
+   The command tries their admin ports, so run it from the clients' side of the network. It refuses if a node answers. A firewall
+   can refuse a connection too, so it takes a node for stopped only if that port is free on its own machine. For any other it asks for your word: add `--stopped`.
+2. Stop the applications. Start every surviving node, with an empty data folder if its own is gone. All must reach each
+   other.
+3. List the losses with `baton abandon LOST`, which changes nothing, and waits until that cluster has been silent for 10
+   s. Keep the list. It says whether each copy was in step, or at least how many records it lacks and since when, as far as its leader had told it. Survivors forget that when they restart, and none can count what the lost cluster took after its last word. It has a row `(unknown)` if every survivor has restarted since, as nodes on [snapshots](../docs/recovery.md#backups) know of no later move.
+   [Transactions can be torn](../docs/recovery.md#transactions-after-a-loss).
+4. Run `baton abandon LOST --accept-loss`, then `baton move wait`. Every partition now serves from the survivor, and
+   `LOST` is retired. A move between two other clusters goes on, with its hold. If that is not possible, as when it is
+   paused, the command asks you to end that move first.

@@ -55,3 +55,25 @@ One entry for each final refusal. A refused batch that is sent again on another 
 
 **Tests.** `RefusalStoriesTest`, `RefusalsTest`, `PastRecordStoriesTest` and `ProduceTest.onlyTheConnectionThatHeardARefusalVouchesThatItsNextBatchIsNew`.
 `RefusedMeansAbsent` catches the mutant `producers-store-a-refused-batch` at seed 4.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### What each error means
+
+| Code | Meaning |
+|---|---|
+| -1 `UNKNOWN_SERVER_ERROR` | The batch may have been stored: the log cannot show it, and either it is an old retry, or its producer may have been forgotten and nothing shows it to be new. Or it has no sequence numbers, is stored, and has waited 20 s for `min.insync.replicas` copies |
+| 6 `NOT_LEADER_OR_FOLLOWER` | Not stored: the leader is elsewhere or absent, an earlier batch has yet to arrive, or this one was refused on another connection and must be sent once more |
+| 7 `REQUEST_TIMED_OUT` | The leader was lost meanwhile, or the transaction's coordinator is out of reach. The batch may have been stored |
+| 19 `NOT_ENOUGH_REPLICAS` | Not stored: a queue or the producer table is full, or fewer replicas than `min.insync.replicas` are in sync |
+| 20 `NOT_ENOUGH_REPLICAS_AFTER_APPEND` | Stored and shown to consumers, but on fewer replicas than that. Only an idempotent producer gets this, as any other would store the batch again |
+| 45 `OUT_OF_ORDER_SEQUENCE_NUMBER`, 47 `INVALID_PRODUCER_EPOCH`, 48 `INVALID_TXN_STATE` | As in Kafka |
+| 46 `DUPLICATE_SEQUENCE_NUMBER` | Records are stored under these sequences, and the log cannot show which. Only Java and librdkafka get it, and take it for success |
+| 56 `KAFKA_STORAGE_ERROR` | Not stored: a replica's disk is full, or has too little room for the batch |
+| 59 `UNKNOWN_PRODUCER_ID` | Not stored now: the partition may have [forgotten the producer](../docs/guarantees.md#3-a-retry-is-stored-at-most-once), which must start a new epoch. Transactional librdkafka gets it in place of 45, at which it would hang or end |
+
+| Request | Case | Fields | In Baton |
+|---|---|---|---|
+| Produce | sequence gap, overlapping retry, unknown producer | `errorCode=6` | For 10 s a gap may be a batch that is still being forwarded. After that the code is 45. After such a final refusal, the next batch with that sequence can get code 6 once, and its retry is stored. A producer's first batch must have sequence 0, unless it wrote to a deleted topic of the same name |

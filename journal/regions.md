@@ -77,3 +77,12 @@ carry about 430 kB a second there, and each needed more. With `-1` the wait was 
 - A pause discards the partitions that a plan which copies first has half copied, so they cross again. So do the reads under way when a leader changes, and all that a dead leader had alone.
 - If a leader's disk is low, each of its followers crosses for what the other does not have yet.
 - Nodes that are cut off from each other, but not from the other cluster, each take the limit for their own side.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### What the limit counts
+
+To leave room for other users of the link, give `--link-rate` to `move start` or `move limit`. It needs feature level 13, and passes to later moves between the two clusters.
+Live entries come first, then consumers' reads, then copies, and even the last copy waits. Heartbeats, forwarded requests and a handoff's last entries count, but never wait. Clients' own connections do not count.

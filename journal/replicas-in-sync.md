@@ -72,3 +72,19 @@ A node whose own disk is too low for the copy stays unready, as the next stop wo
 
 A follower on a slow link counts as in sync until it is so far behind that it gets a snapshot, which is 32 MiB at most. A survivor of a partition with no leader leaves the set after 5 s.
 Changes are collected for 100 ms, and good news then waits until the link next carries something.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### What Kafka's tools are shown
+
+A node that no partition lists can still keep internal partitions, or the extra copies of a factor below 3. So check again before each next node, or remove several with [`baton decommission`](../docs/operations.md#adding-and-removing-nodes).
+
+| Subject | Rule |
+|---|---|
+| In sync | A node that serves, has all the history, has caught up since it restarted or lost its leader, and is not [10 s behind](../docs/limits.md#back-pressure). A leader that still copies is not, so the set can be empty. Writes go on meanwhile, and `min.insync.replicas` counts only the copies of new records |
+| Copies that are not listed | While one is missing, the in-sync set is kept one below the factor. The oldest topic's partition 0 does the same for the [internal partitions](../docs/architecture.md#the-control-plane), until each can spare a node. `baton status` names the cause, such as a dead node that must be decommissioned |
+| Replicas, in a repair, a move or an upgrade | A former holder stands in the place of a follower that still copies, so the list keeps its length. In an upgrade it does so only while it serves. While none of them has everything, as in the move of a topic with one replica, it has all members and former holders |
+| Replicas, in a reassignment | The target, and then the nodes that it leaves |
+| `offsetLag` in DescribeLogDirs | The offsets that the node has yet to copy |

@@ -89,3 +89,30 @@ Weighing every string as a name was wrong too. A commit has an empty string for 
 17,800 partitions lost its coordinator's connection at every commit, for ever. The bench found it: its lagging group, one member
 on 24,000 partitions, failed `AcknowledgedIsRead`. The limit now depends on the API, and a test sends each of a consumer's
 requests at the documented size.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### The lease and blocks
+
+A refusal is logged, and is the same whether or not the name exists. Topic ids count upwards, though, so a user can
+learn how many topics there are. A new ACL works at once on every node: one that cannot confirm the catalog closes the
+connection in place of a refusal.
+
+From then on, the node starts no request and sends no answer under the revoked right. It closes each connection that has
+used the password or the right, and may close that user's others. A write that had already started may still be stored,
+unacknowledged.
+
+- It is stored, and binds every node that reaches the catalog.
+- The cut-off cluster honours the old right until the cut ends, or until you block the user there.
+- Repeat the change to learn that it binds everywhere. Until a new denial does, a listing of ACLs that has any denial times out too.
+
+That needs only the cluster's own quorum. Every node of that cluster that is cut from the catalog then closes the user's connections
+and refuses its logins, normally at once and at most one lease later. Other users are not affected. The block lasts until `baton user unblock`, and `baton user list` shows it when you ask that cluster.
+A move and `retire` are refused while the source blocks a user that the target does not. From feature level 11 the catalog keeps a copy of each block as soon as it is within reach.
+`recover` then keeps the block, and once its cluster is retired or abandoned it binds all others, until `baton user unblock` in any of them.
+
+In a cluster that keeps no partition, only the catalog's quorum can confirm, so a cut that outlasts the lease stops it.
+
+Until an [adopted Kafka](../docs/coming-from-kafka.md) is retired, a confirmation also needs its controller's word, through any node. So the bound holds for the revocations that Kafka's brokers acknowledge too.

@@ -23,3 +23,13 @@ Lanes, with the times in memory at eight bytes each. Copying the lanes in order 
 
 A `Deliver` entry carries the payloads. That journals them twice, and lets every follower and shadow fold it with no read of its
 own, even one that has not copied the lane yet.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Times in the past
+
+| Subject | Rule |
+|---|---|
+| A time in the past | The record is stored at once, in its place among its producer's others. The partition's writes wait up to 1 s for most members' clocks to show that time. Only if one that is due no later is still pending, in its own transaction or outside any, does it wait for that |

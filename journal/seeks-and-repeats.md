@@ -24,3 +24,25 @@ the commit was stored, so its node cannot send it again, and `commitSync` waits 
 A reset by Java's admin client or Kafka's tools always applies. Other libraries' `assign` consumers and admin clients are refused for those 10 s. But unless their last commit was
 forwarded, the first one without a leader epoch on a new connection, or after a failure, applies. That is not so for a consumer
 on librdkafka 1 that has reconnected within 3 minutes of a change of coordinator.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### By library
+
+Clients put their own commits out of order when they look for a coordinator or retry, which looks just like a seek back. So for
+10 s after a group member's new connection or failed commit, Baton checks an offset below the one that it has stored in the same generation, or under
+KIP-848 in any epoch. A commit of an old epoch never replaces its member's commit of a later one.
+
+| Library | Such a commit |
+|---|---|
+| Sarama and kafka-go, if they name themselves or keep their default client id | Is stored at once, as they keep their commits in order |
+| kafkajs | Waits for 1 s, and is then stored. If the member commits a higher offset meanwhile, it is refused, and so are its lower ones for 10 s |
+| librdkafka, kafka-python and others | The same, but in the first 3 s it gets `INVALID_COMMIT_OFFSET_SIZE`. The seek itself holds, so commit again |
+| Java | Gets `COORDINATOR_LOAD_IN_PROGRESS`, so `commitSync` waits and then succeeds |
+
+A reset by Java's admin client or Kafka's tools always applies. Other libraries' `assign` consumers and admin clients can be refused for those 10 s.
+
+A KIP-848 member that has been told of its eviction gets `UNKNOWN_MEMBER_ID` for a commit that lowers an offset, even after it has joined
+again. That lasts until it has read its group's offsets, or for 60 s.

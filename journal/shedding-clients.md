@@ -261,3 +261,25 @@ closes it for having been idle or paused for 10 s.
 
 kafka-python drops the answers that it reads together with a close, and would store their batches again. So it is sent a stray byte, which makes it close
 the connection itself if it awaits no answer. One that stays silent is closed after 125 s, past its default delivery timeout.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Order without idempotence
+
+For 6 minutes after a change of leader, a producer's first batch to the new leader waits, normally under a second, until the old
+one has passed on all that it had under that client id. A backlog there is awaited for up to 25 s, or 50 s for librdkafka.
+Give each producer its own id, or another's backlog can hold it: for that long if it writes the same topic, and else for 2 s for each partition.
+With a low `max.in.flight`, librdkafka's waits add up: to 1 s on 180 partitions with 5 in flight, and **to 7 s with one**.
+If the old leader stalls or is cut off, the producer **waits up to 10 s**. After that a retry comes out of order, as on Kafka.
+With a proxy or NAT between nodes, it also waits after a crash, which then looks like a cut.
+
+An earlier batch can still be overtaken with no error:
+
+- if it takes longer than those waits to reach the old leader,
+- if the network loses it just as librdkafka, which has begun to use another topic, learns of its new leader,
+- if the old leader leads again, and the producer turns to the one in between just after that, or
+- if the producer changes leader after those 6 minutes, at its own metadata refresh, with batches in flight.
+
+Java repeats batches that cross a close in reverse. Their leader [restores their order](bugs/burst-crosses-close.md), unless it changes just then, and holds that client id's batches for up to 1.5 s to do so.

@@ -39,3 +39,14 @@ bound the wait for a client that never follows: it is cut off, and comes back th
 Kafka answers an ApiVersions that expects another node with `REBOOTSTRAP_REQUIRED`. Through a signpost that left Java 4.4's coordinator connection half
 open, and `commitSync` timed out under both group protocols. Closing after that answer cures the commits, but the answer can also throw in the client.
 So a client of this realm is simply served, and the commits took 15 and 39 ms.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Certificates
+
+- **With TLS, the new nodes' certificates must also name the old hosts,** since the client checks the name that it
+  dialled. A retired or decommissioned node passes a client only to a node whose certificate does. Otherwise it closes
+  the connection and logs why, and the client tries its next address.
+- The signpost names each client's address to the node. ACLs by host must allow both that address and the signpost's.

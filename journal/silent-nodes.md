@@ -40,3 +40,21 @@ A node that returns was given all six partitions of one topic by the balancer. F
 as they used no live node. Nothing in the protocol helps there, but spreading each topic's leaders would.
 
 [The waits](figures-of-single-parts.md#stock-clients-and-a-frozen-node) are listed apart.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Who still waits
+
+A frozen node, or one without power, closes no connection, so its clients would wait out their request timeouts. The
+other nodes therefore refuse one request of each client that wrote or read there, or uses one of its topics, which makes them refresh their metadata. This frees Java
+and librdkafka consumers after about 1.5 s, or 3 s if the node was nearly full, and idempotent producers too from Java 4.0. Those of librdkafka, from 2.10, need the node's answers, and are freed once it has been silent for 10 s.
+
+These still wait for their own timeout, which is 30 s in Java, 60 s in librdkafka and 305 s in a kafka-python consumer:
+
+- Producers without idempotence, and older or other libraries.
+- A client that is using no live node, or whose refresh happens to go to the silent one. A Java producer that does both, as one can in
+  its first seconds, can wait one timeout after another until its sends fail.
+- A client that has shown no live node any of that node's topics, if it had only just connected to it, or shares its id, user and host with over 16 connections there.
+- A group member's heartbeats and commits, if the silent node was its coordinator.

@@ -40,3 +40,24 @@ The simulator came with the core, and its needs shaped the rest. No other kind o
   and that a retired disk refuses to start.
 - Its groups never join, as Kafka's classes draw classic members' ids [with no hook](group-coordinator.md). So membership is left to
   unit tests and real processes, and it took a reading of the code to find [a late leave](late-leaves.md).
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Faults and schedules
+
+| Where | Faults |
+|---|---|
+| Network | Lost, doubled, late and reordered messages; one-way and two-way cuts |
+| Processes | Pauses, slow CPUs, kills, power losses and clock jumps |
+| All nodes at once | Too little CPU, too few disk operations or too few packets; windows of credit as small as one entry |
+| Disks | Slow, failing, full, torn, emptied, restored from a backup with or without the node noticing, with flipped bits, or with a bad journal beside a whole store |
+| Clients | Lost replies, and abandoned requests that are carried out much later |
+
+A failing seed leaves its faults and operator steps in `target/schedules`. `--shrink` drops those that it does not need, and says under how many timings the rest fail.
+Keep the file in `tools/sim/schedules`, which `ReplayTest` runs under four timings. If few of them fail without the fix, write a story instead.
+
+The `*StoriesTest` classes script named histories under the same invariants, with `Scenario`. Among them are
+[25 failures that other brokers had](../tools/sim/known-failures.md). Each patch in `tools/sim/mutants` removes one
+safety rule, and names the test or the seeds that then fail. `tools/sim/mutants/run` checks that they do, and `scripts/lint` that each patch still applies.

@@ -214,3 +214,22 @@ On real machines, nodes whose writes waited 40 ms on average called themselves o
   still hangs up by itself, if by its last news it is about to be named. Nodes that all lose their CPUs at one instant, under load, can each believe that.
 - **That any node which is 2 s behind may be named though the others are full.** In an overload of CPU the worst off is that far behind. Only a link, or a disk among quick ones, outweighs a want of room.
 - **That an overload ends for all at once.** The last node to drain its queue had an idle loop and late replies, and passed for a choked link. A loop now counts as the cause for as long as its mean is high.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Thresholds
+
+Lateness alone deposes nobody and closes nothing. An overloaded node keeps serving, and its port [pushes back](../docs/limits.md#back-pressure).
+Once its writes have waited over 0.5 s for as long, it [hands the leads that it cannot carry](shedding-leads.md) to members with room, and gets none back for 5 s, or after relapses up to 80 s (`LeaderOffload`).
+
+Each node probes the peers with which it shares partitions, and reports one that is lastingly far later than the others, or alone out of credit (`PeerLatencyProbes`).
+The controller names at most one node of its cluster **slow** (`SlowNodeJudge`), and one other node may name the controller. The rule has three conditions:
+
+- Two neighbours report it.
+- It is four times as late as every other node, or gets a quarter of their CPU. One node in ten may be as bad.
+- Over two thirds of the others have room in what it lacks, which a node that is 2 s behind can outweigh. Its neighbours can take its connections.
+
+A slow node hands its leaders over, and its clients follow. If it is too slow even for that, they are elected away (`SlowPeers`). One with almost no CPU, or a full link, also closes
+its Kafka port until it has caught up with its peers (`Starvation`). The verdict stands until the node has been well for 5 s, which each relapse makes four times as long. A second slow node waits for that, or for a minute if the first is well.

@@ -47,3 +47,25 @@ undoing the return would then send out the 75% that had never moved. So a first 
 
 `move wait` has no link to the `move start` before it. Failing whenever the move has already ended would fail quick moves. The record
 of changes already had the refusal, so the wait reads that, and then pins the move's id.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Waves and the hold
+
+A realm has one move at a time. Starting the same one again resumes it, and raises none of its limits: `move limit` does
+that. One the other way takes over. Any other is refused until all writes have changed sides or the move is cancelled,
+and so is any during an upgrade. With a selection, new topics and partitions start on the cluster that has the catalog, and follow if the
+latest move selects them. `pause` and `cancel` return once every partition has recorded them and serves from one side.
+After a cancel, new topics start on the cluster that has the catalog, which moves last.
+
+`move back` returns the partitions that the latest wave took, and those created during it. It prints its plan first, and
+takes `--accept` and `--dry-run`.
+
+A held partition's former members stay on as **standbys**. They take every committed write and follow retention and compaction, so they
+need the disk and the link that they would as members. They get only [spare room](../docs/limits.md#back-pressure). No write waits for them until a move goes back, which slows a partition's producers while its standbys are far behind. Compaction pauses while most are out of reach, which `baton status` reports. One that falls behind catches up at
+the copy rate. Partitions that are created during the hold get standbys too, on the other cluster.
+
+`status`, `move status`, the page and [the metrics](../docs/monitoring.md#waits-and-room) show their **lag**: the age of the oldest write that a standby lacks, and the records that it lacks. Below 1.5 s they are in step. It is unknown without a leader, and under a new one until they have caught up.
+The lag is what [losing the target](../docs/recovery.md#if-a-cluster-is-lost-for-good) would cost. It is unknown while the asked node cannot reach a partition's leader or one of its standbys, or they run an earlier release.

@@ -119,3 +119,27 @@ All had the same ten cores, which one run keeps 65 to 95% busy. The run above is
 | `table --secure` | 19 of 20 clients passed, Sarama 1.45 among them. One kafka-python driver [crashed](bugs/H9-kafka-python-hangs-in-login.md) |
 | `table`, in its second half beside the next | It found [two](bugs/stop-drops-answers.md) [bugs](bugs/waking-close-reorders-kafka-python.md) that are now fixed, and [two](bugs/librdkafka-commit-waits-once.md) that are [open](bugs/leaderless-partition-reorders.md). With the cores full, writes waited up to 12 s, and 8 commits of Java's KIP-848 members and kafka-python failed |
 | `faults --seed 7`, before those fixes | With the cores full, 9 of 22 clients waited over 3 s. All other checks held |
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### What each library does
+
+| Client | Behaviour | What to do |
+|---|---|---|
+| A consumer that does not poll for minutes, such as Kafka Streams' restore consumer | Each drain waits 90 s for it, and `retire` [only so long](../docs/migration.md#clients-that-hold-it-up). Java before 4.0 would then never find the new cluster | Leave [a signpost](../docs/migration.md#the-signpost) |
+| librdkafka admin client that polls or resets groups | It keeps to its first coordinator until it fails to connect, so a leaving node turns away its address and client id for up to 12 s, unless it keeps dialling. A client that calls rarely can miss this, and its calls can then time out. One that never pauses can have a call fail | Give it its own `client.id`. If it calls less often than every 10 s, use a new client for each call |
+| librdkafka admin client that lists offsets or deletes records | It caches leaders for `metadata.max.age.ms`, so a leaving node closes it, and names the new ones when it comes back. One that calls rarely can miss this, and then gets `_NOENT` until that cache expires. **When a request of `list_offsets` fails, as in a crash, it reports offset -1001 with no error** | The same, and take a negative offset for a failure |
+| librdkafka with `assign` | Its commits look like an admin client's, so they are forwarded. A leaving node then closes it, and turns away its address and client id for 0.3 s, or like that client's if it commits there again. A drain takes about 10 s longer, and up to 80 s if its commits have been a minute apart | |
+| Java 4.0 to 4.3 admin client | It waits for a partition's former leader to be listed. So a request for brokers alone also gets the ids of retired and decommissioned nodes, at live nodes' addresses. While a former leader is down or drained, `listOffsets` and `deleteRecords` wait for it, as on Kafka | Use 4.4 |
+| | Baton never refuses or closes it, so **`retire` and each drain wait up to 6 minutes** for its metadata refresh. Without idempotence, its Metadata omits the nodes that no longer lead anything, so that it leaves them | Lower `metadataMaxAge`. Drain before you stop a node |
+| kafkajs consumer | It follows a change by [rejoining its group](../docs/clients.md#when-a-member-must-rejoin). It goes on trying a coordinator that was killed | |
+| | It retries each failed `commitOffsets` by itself, so calls that overlap come again in any order. Baton [refuses the older ones](../docs/kafka-compatibility.md#seeking-back-just-after-a-change) if newer ones follow. Across a rebalance, an older one is stored | Await each commit |
+| Sarama consumer | It waits 2 s for each partition that moves, and follows its coordinator at its next commit. A group member that commits nothing for 10 s of a drain, or 60 s of a move, [may have to rejoin](../docs/clients.md#when-a-member-must-rejoin) | Lower `Consumer.Retry.Backoff` |
+| Sarama, after a node has stopped | It notices only when it next uses that connection. `Consume` can then return `EOF`, and a producer without idempotence can reorder | Call `Consume` again |
+| Sarama producer before 1.50 | A refusal or a close can reorder its batches in flight, or with idempotence leave its sequence numbers wrong for good, so it is forwarded. A drain or `retire` waits up to 6 minutes. It sends one without idempotence on in a lull, and messages sent at that instant can still change places | Upgrade it, or restart it before a drain or `retire` ends |
+| Sarama with `NoResponse`, franz-go with `NoAck` | No answer can send it on, so it is forwarded. A drain waits 90 s for Sarama, and **up to 6 minutes** for franz-go's metadata refresh. If its node stops sooner, it loses the writes that are on their way | Ask for acknowledgements, restart it during a drain, or lower franz-go's `MetadataMaxAge` |
+| kafka-python producer without idempotence | It logs "Protocol out of sync" when it is [sent on](../docs/clients.md#order-without-idempotence). If it is paused just then, its next send can wait 30 s, or 2 minutes after a longer pause. If its node stops meanwhile, it can store batches twice | Ignore the warning. Turn idempotence on |
+| kafka-python 2.0 producer | It does not retry by default. A drain waits up to 6 minutes for a busy one's metadata refresh, or 90 s if it has a `client_id` of its own | Upgrade it, or set `retries` |
+| kafka-python consumer | Its threads can race in a SASL login. It then throws, hangs until Baton closes the connection after 3 s, or with TLS can crash | Restart a group member that has thrown or crashed |

@@ -105,3 +105,19 @@ A client that works in this way is **stranded**, if its whole host is missing or
 They also wait up to 40 s for a connected client that was sent on and may still be dialling. A client stops counting once it has exited, or has been idle for 40 s.
 
 Every 10 to 50 s, a stranded client is sent to one target node again. Once it arrives, the move goes on by itself. kafkajs tries only at its own metadata refresh.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Tries, and what is missed
+
+Every 10 to 50 s the client is sent to the target again, though kafkajs tries only at its own metadata refresh. Once it arrives, exits or
+has been idle for 40 s, the move goes on by itself.
+
+| Limit | What to do |
+|---|---|
+| Each try stalls the client: for 3 to 11 s if it is refused, and for its own connection timeout, 10 to 60 s, if packets are dropped. The try that decides whether it is stranded, when others of its host have arrived, lasts 10 s. A consumer's try also lasts for the time between its polls, up to 30 s. A group can rebalance, and a producer with few retries can fail sends | If the cause takes long to mend, run `move back` |
+| A client is missed if another with its id, user and host arrives, if it misses only nodes that others of its host reach, or if it is kafkajs or kafka-go and misses only some target nodes. One that starts after its partitions have moved is missed unless it is Java, or its host is stranded | Give applications their own ids, and start with a canary wave |
+| kafkajs is not forwarded over TLS to nodes that advertise IP addresses | Advertise names |
+| A client that the clusters see under different addresses, as behind NAT, can be taken for stranded | Check `baton clients`, and use `--accept clients` |

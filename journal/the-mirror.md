@@ -55,3 +55,38 @@ Each checkpoint parsed those uncommitted entries and wrote them again, the journ
 Replication and the fold are four fifths of what is left, so two loops could nearly double a node's rate. But the journal and its checkpoints, the store, the links and some twenty classes of the control plane all use a node's replicas
 by plain calls, and each would need a message and an answer. Running them in parallel under one lock was rejected unbuilt: any entry can be a seal, so any hot step can need the whole node, and the simulator could not check it.
 Two nodes on one machine give the same parallelism today.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### The classes on the data path
+
+A busy loop turns at a steady beat, so all that has arrived shares one wake-up, send and sync (`PacedLoop`). The beat slows while the host is short of cores.
+Client loops, stores and compilers have [higher nice values](thread-priorities.md), so the protocol loop and the journal get a core first (`ThreadPriorities`).
+
+With `data.threads` above 1, the loop [**forks**](forking-the-loop.md) for small batches, in **stripes** by partition. Forked code may read anything, but writes only its own partition (`Stripes`).
+
+The protocol loop is what limits a node. Work that grows with the realm is done in slices between requests. Client loops
+give it only a little work at a time (`Admission`).
+
+1. A client loop reads the request (`ProduceMessage`), and checks each batch in place (`BatchChecker`). Produce and
+   Fetch are parsed by hand, because Kafka's classes build a tree of objects for each.
+2. On the protocol loop, `Calls` serves it, forwards it to the leader, or holds it briefly while there is none. Batches without
+   sequence numbers go to one place at a time (`BatchLines`), outlast a link's reset (`NumberedCalls`), and are refused if their
+   producer has gone on without them (`FormerLeaders`).
+3. The leader encodes the entry once, into a pooled buffer (`DataService`). It copies those bytes to its journal and to
+   each member's link at the same time (`Leadership`). A follower copies them to its own journal, and acknowledges after
+   the sync (`Follower`). A whole turn's acknowledgements wait for it together (`SyncWaiters`).
+4. Once a quorum has synced the entry, each replica folds it in (`DataContent`). Only then is it deduplicated, given
+   offsets, answered and shown to consumers, so no verdict on a sequence number is ever taken back. A final refusal is
+   an entry too, and bars the copies of its batch that were sent before it (`Refusals`). A follower without consumers folds several entries at once.
+
+The fold passes each small batch to the client loops whose consumers read that partition, and they keep the latest
+(`Tail`). A waiting fetch reads only the partitions that have changed (`FetchSession`). So a consumer that keeps up
+costs the protocol loop one copy, into memory that is used again (`BatchChunks`). Older and larger batches are read from the store. Each such read first reserves its
+memory from one budget for the node, and waits its turn for that (`ReadRoom`). A batch that fails its checksum is read
+from another node instead, and repaired (`Reader`). Once a disk's read has hung for 4 s, its store gives readers nothing, so they too ask another node (`ReadTimer`).
+
+A busy node [leaves a gap](spacing-fetches.md) between a consumer's small answers (`FetchSpacing`).
+A follower [serves its zone's consumers](zone-reads.md) while it keeps reaching the end that its leader confirms (`FollowerLease`).

@@ -46,3 +46,22 @@ Putting the operator's name in each catalog change would be atomic, but some cha
 remember. So one gate commits the request, passes it on, and commits the outcome. Two things were wrong in the first draft. `retire --wait`
 asks several times a second, and would have pushed everything else out, so repeats now merge. And it recorded whole bodies, which would
 have put the first user's password in the catalog and the logs, so fields are now hidden unless they are listed as public.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Viewers and the audit log
+
+With `--viewer` the secret only reads. So does the realm's own secret on a node that has an `operators.file`, except that it may run a plain `init`. A viewer
+may run `verify` and `move report`, at no more than their default read rate.
+
+Every change through the admin API, every change of users or ACLs, and every deletion of a topic, is committed to the
+catalog before it is tried, and `baton audit` lists them. `init`, `abandon`, `recover`, `user block` and `user unblock` go ahead even if there is no
+catalog to record them. A node records up to 100 of those once there is one, unless it has restarted. An upgrade's single steps, requests with no valid secret, and other changes made with Kafka's
+tools are not recorded.
+
+An outcome is `done`, `denied`, `postponed` (the operator was told to ask again) or `unknown` (it may have taken
+effect). Secrets are hidden.
+
+The catalog keeps the latest 1,000 entries, of which 500 are reserved for operators. For a longer history, collect the nodes' logs.

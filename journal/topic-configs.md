@@ -61,3 +61,23 @@ Kafka answers CreateTopics with values as they were spelt, and DescribeConfigs w
 Longer runs also fail on Fetch answers with no records, within one second in many seeds. The first guesses were a stall and the sweep of idle tails. A
 trace showed only `LongPoll.withhold`: the pause of a consumer that is about to be made to rejoin. All seeds share one address and client id, so they
 pause together. Which request began the pause was not traced, and the comparison still fails on it.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Corners
+
+| Config | Default | In Baton |
+|---|---|---|
+| `min.insync.replicas` | a majority of the replication factor | Up to the number of copies. Every write waits for a majority. Above that, `acks=all` waits for this many, and is refused while fewer are in sync. A member falls out of sync once a write has waited 5 s for it. A value above 2 is acknowledged once it binds every partition, in a new topic too, and times out if one is out of reach |
+| `compression.type`, `compression.gzip.level`, `compression.lz4.level`, `compression.zstd.level` | Kafka's | A batch in another codec is recompressed, on up to 8 threads that do nothing else |
+| `message.timestamp.type` | `CreateTime` | With `LogAppendTime` the leader stamps each batch. A retry is told its first copy's time, or -1 if that cannot be read. A scheduled record gets its due time |
+| `message.timestamp.before.max.ms`, `message.timestamp.after.max.ms`, `message.timestamp.difference.max.ms` | No bound. Kafka allows an hour ahead | The last applies to each side that has no bound of its own |
+
+`num.partitions` (1) and `default.replication.factor` (3) apply to new topics. With `auto.create.topics.enable`, a missing topic is
+created when a client that allows this and has the `Create` right asks for its metadata. It is on only in a realm made by `baton local up`.
+Otherwise the node logs the name and the client, once a minute for up to 50 names.
+
+A single broker takes only Kafka's three throttle rates, which are kept and ignored. Any other broker config gets `INVALID_REQUEST`.
+A group's only config is `consumer.session.timeout.ms`.

@@ -32,3 +32,25 @@ Damage is found when records are read, by `baton verify`, and by each node's own
 have it written anew if it is damaged. After one reading it is passed over for a second for each 8 MB of it. The node's
 check reads the whole store at 8 MB/s, or as much faster as it takes to get round in `scrub.period.hours`, a week by default, and then rests
 for an hour. After a restart it goes on where it had come.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### What a node does
+
+| Fault | Result |
+|---|---|
+| A failed write, fsync or read, a destroyed listening socket, or a broken invariant | The node logs the cause and halts with status 70, and systemd leaves it stopped. So does a start that meets one. Mend the disk, and start the node |
+| A damaged or missing journal file | The journal is set aside, and peers repair the node. The old `journal-*` folder may be deleted. The store is set aside too, as below |
+| The store's folder comes from another disk | It is set aside, as below |
+| Damaged or missing records | They are never served, and are copied again from a peer. A pack in which a start finds nothing is renamed to `N.pack.damaged` |
+| `identity` or `erasures` is damaged, or `identity` is missing beside records | The node refuses to start. Empty the folder |
+
+Damage is found when records are read, by `baton verify`, and by each node's own check, which reads the whole store once in
+[`scrub.period.hours`](../docs/reference.md#configuration). The last two also read the journal, and have it written anew if it is damaged.
+
+A store that is **set aside** is renamed to `segments-aside-N` or `packs-aside-N`, and nothing is served from it. The
+node takes back each chunk that matches the log's digest, and copies the rest from peers. It frees what is left once the
+partition's leader has confirmed that nobody needs it. It keeps what may be another realm's, and what `recover` may have
+given up: delete that folder yourself, while the node is stopped.

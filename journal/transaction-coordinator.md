@@ -88,3 +88,34 @@ shapes gave 237, 249, 201 and 150 a second, then 239, 198, 164 and 171, and 113,
 | Markers pass full disks and budgets. An open transaction's records never expire, and its producer is not forgotten | A commit is partial, or a retry is stored twice |
 | A fetch takes its stable offset and its aborts from a state that covers its batches (`Reader`, `Watchers`) | A store or a port that is ahead of that state shows uncommitted records |
 | Compaction stops at the stable offset, and drops aborted batches and markers before it maps keys (`CommittedBatches`) | A write that aborts erases the committed value |
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Limits
+
+| Limit | Value | Past it |
+|---|---|---|
+| `transaction.timeout.ms` | An hour. Time without a coordinator does not count | `INVALID_TRANSACTION_TIMEOUT` |
+| A transactional id | 1,024 bytes | `INVALID_REQUEST` |
+| Transactional ids | 20,000 in each of the 32 group shards. At about 1 kB each, a 128th of the heap in a shard, and an eighth in those that a node leads. An idle id goes after 7 days, or after an hour if room is short | A new one gets `POLICY_VIOLATION`, and the log says why |
+| Ids that have sent offsets to a shard's groups | The same, but a 32nd on a node | A new one's offsets get `INVALID_COMMIT_OFFSET_SIZE` |
+| Unfinished transactions, with their partitions and pending offsets | A 32nd of the heap in a shard, and a 16th on a node | Further ones wait, as do further partitions and offsets |
+| Pending offsets on a partition | They count as [committed ones](../docs/limits.md#groups), also for an hour after an abort. A new leader stores them beyond its limit | `INVALID_COMMIT_OFFSET_SIZE`, before the commit |
+| Partitions in a transaction | 20,000 | `TRANSACTION_ABORTABLE`, or `POLICY_VIOLATION` before KIP-890 |
+| An id's pending offsets in a shard | 4 MiB, at 100 bytes each with group id and metadata on top | `INVALID_COMMIT_OFFSET_SIZE` |
+| An id's ended transactions whose markers have yet to arrive | 16 | Its next one waits |
+| Open transactions in a partition | 10,000 | A new one gets a retriable error |
+| Transactions in all of a node's replicas | A 32nd of its heap: about 500 bytes for each that is open, 64 for a long aborted one, and up to 40 kB a partition for those that ended last | Partitions with more than an equal share forget ended ones at their next marker. If the others alone take that much, those partitions give new ones a retriable error |
+| Requests that wait for the marker of their producer's last transaction | 16 on a partition, for 2 s | A retriable error |
+| Retained aborted transactions that reach from one [chunk](../docs/architecture.md#compaction) into another | 100,000 in a partition. Other aborts have no limit | New transactions get a retriable error, until the oldest records expire or are deleted |
+
+### Differences from Kafka
+
+| Subject | In Baton |
+|---|---|
+| Retention | It stops at an open transaction, as does compaction, so that no commit is partial. Consumers then get as long to catch up as they have waited, up to 5 minutes, and again after a change of leader. The transaction is aborted if it keeps over 64 MiB of a partition from expiring or being cleaned on a disk that is [filling](../docs/operations.md#when-a-disk-fills-up), or 256 KiB on one that is nearly full. For compaction, most members' disks must be |
+| A [scheduled message](../docs/kafka-compatibility.md#scheduled-messages) | It is delivered as a plain record, once its transaction has committed and its time has come |
+| `kafka-transactions abort` | It aborts the whole transaction, and fences its producer. If the producer has none open in that partition, it gets `INVALID_TXN_STATE` |
+| `kafka-transactions describe-producers` | It shows no last timestamp or coordinator epoch. So `find-hanging` checks every open transaction, and can name one that has just ended |

@@ -81,3 +81,21 @@ Nor do [six alternating runs of `share`](figures-of-earlier-releases.md#a-messag
 
 In the three runs with about 0.25 fetches, the threads that run the code of transactions cost the same in both builds. The later build's total is 9 to 14% higher there, nearly all in the storage threads.
 [Later runs](fewer-cold-objects.md) found a likely cause in the timing of checkpoints. The two quiet runs lie within [b2ac008a's 80 to 89 µs](figures-of-earlier-releases.md#a-message-at-feature-level-7) on another machine.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Waits after an abort
+
+A producer whose coordinator has moved is forwarded, and is sent on at the end of a transaction once its node is to go.
+Without KIP-890, the first offsets after an abort must be shown to be new. Java repeats them once by itself, and other libraries wait 0.2 s.
+The first batch on each connection waits 0.2 s too, in every library.
+
+| Client | Behaviour | What to do |
+|---|---|---|
+| librdkafka | After a refused record, or an abort that purged sends, it skips or reuses their sequences. The next send there can fail with `UNKNOWN_PRODUCER_ID` | Abort again, as the error says. That starts a new epoch |
+| librdkafka | `send_offsets_to_transaction` can hang once its group's former coordinator has left Metadata. So after a change of nodes, Baton wakes a producer that is silent for 1 s there by closing its connection, twice in a row at most, and again after 12 s | Ignore the disconnection |
+| kafka-python | **It hangs for good at any error in the answer to its offsets, or if its coordinator comes back to a node that has closed it**, as in an upgrade. So it is forwarded until a drain or `retire`. With its own `client_id` it can hold those for 6 minutes | Restart a producer whose commit does not return |
+
+With those precautions taken, pass `--accept clients`. Sarama 1.45 with a `ClientID` of its own can pass for kafkajs, and then refuses no step. The journal has each library's waits.

@@ -41,3 +41,17 @@ A first try got only those of the first 40. Nothing had made the stores write th
 
 - The list names only transactions that a surviving log has open. Those that began and ended on the lost disks are known by their offsets alone.
 - A coordinator that has gone back aborts what it does not know to have committed, even if another partition has the commit's marker. Asking them all was not tried: partitions remember no outcomes, and an old client's marker does not name its transaction.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### What is torn
+
+| Lost | What happens |
+|---|---|
+| A partition's latest writes | Undecided transactions that use it are aborted everywhere. Committed ones stand elsewhere. One that is open in the best copy is aborted there, unless its coordinator still knows of its commit. It remembers an id's last four unbroken runs of commits |
+| Older records | A transaction that was open there is torn. Its earlier records [may be hidden](../docs/known-issues.md#impossible-to-fix) if many aborts are lost too |
+| A `groups-N` | Its transactional producers are fenced, and must be created again. Whatever it does not know to have committed is aborted where it is still open. Its groups' pending offsets can be lost |
+
+The list names up to 20 of the transactional ids that are open for each. It cannot name those whose transactions began and ended on the lost disks, so compare the outputs of every pipeline that uses a listed partition with its inputs.

@@ -84,4 +84,16 @@ Each patch `revival-*` in `tools/sim/mutants` removes one. Of the 15 stories in 
 Members that all go back to snapshots are a quorum, and their log forks. So control and the catalog note each election after a restart on a
 **timeline**. A node's **lineage** is those timelines and its catalog's count of nodes, and two nodes compare lineages before any other message (`LineageGate`).
 A restart among entries that the other node knows to have committed proves a fork. So does a later catalog with fewer nodes.
-[The side that went back stops](../docs/operations.md#if-two-pasts-meet). A retired or removed node may ask questions, but nothing that it reports is believed (`DepartedSenders`).
+[The side that went back stops](../docs/recovery.md#divergent-histories). A retired or removed node may ask questions, but nothing that it reports is believed (`DepartedSenders`).
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Who is superseded
+
+Nodes that have run on unmarked snapshots, or were recovered without hearing of later nodes, have another past than the nodes that went on. The two
+sides ignore each other, and `baton status` names the nodes on both. Nothing is deleted on either.
+
+If both run, the side that went back, or that the other has retired or decommissioned, is **superseded**. It takes no more writes, shows the stage `retired`, and
+passes its clients on to the other side. If only single nodes of the other side are up, it goes on, and `verify` fails there.

@@ -51,3 +51,24 @@ of the target's. CPU is real time on one thread of a busy AMD EPYC, from one run
 
 1,000 nodes with 100,000 partitions have not been simulated. Every simulated node keeps its own table of routes and its own journal of the
 catalog, which would take about 40 GB in one process.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### What grows
+
+| Cost | Grows with |
+|---|---|
+| A node's idle traffic | Its neighbours, plus one heartbeat each way with every other node every 4 to 5 s |
+| A node's traffic in a move | The pace, since it hears of every handoff. Not the number of nodes |
+| A node's connections | The nodes of the realm |
+| A node's memory for routes and floors | The partitions of the realm |
+| A control leader's traffic | The nodes, as it watches them all. On the source, also the pace, as it sends every floor to its members and 8 branches |
+| A controller's round | The partitions. Rounds are rarer in proportion, so repair starts later, and its node leads less |
+| A change to the catalog | The depth of the tree, so the logarithm of the nodes. Changes that follow each other take about 25 ms each |
+| `move plan` and `move start` | The nodes and partitions, as the asked node counts them, in slices. It waits at most 1 s for the nodes' counts |
+| Creating partitions | The partitions: about 1 kB each from the busiest sender, at 150 nodes as at 1,000. The tree of relays has not run on 1,000 real nodes |
+| A node's wait before it serves | The partitions, 1 s for 100,000, while its links bring their routes |
+| Placing a partition | The nodes of the cluster |
+| A `Metadata` answer | The serving nodes, all of which it lists, and the partitions that were asked for |

@@ -21,3 +21,18 @@ The worst delivery in single runs, in ms, with three nodes on three shared cores
 | Cut from its peers, before the last two changes | 793 | 791 | 790 | 1,164 |
 
 Each question is a round to a quorum, for each partition and client loop that has such consumers. Its cost with thousands of partitions was not measured.
+
+## Details that the manual leaves out
+
+These are as of 0.11.0.
+
+### Timings and racks
+
+- The leader serves it during a partition's handoff, for 10 s after a change of leader, and for up to a minute after it has come back from a follower.
+- `DeleteRecords` is answered once no other node serves the records. That takes up to 1.4 s while another node has consumers, and up to 2 s after a change of leader.
+- From level 10, and outside an adoption, Metadata gives Java consumers no racks, as each change would rebalance their classic groups. So their assignors, and that of Kafka Streams, cannot go by rack.
+  A Java client counts as a consumer if its client id contains `consumer`, or if it allows automatic topics, has no `producer` in its id and is not known to produce.
+  To assign by rack, and accept those rebalances, set `allow.auto.create.topics=false` and a client id without `consumer`.
+  From level 11 no librdkafka client gets racks along with topics, so only its `describe_cluster` shows them.
+- A follower that is 1.4 s behind, cut off, slow or drained sends its consumers back.
+- librdkafka keeps one partition at each leader, so that it hears of a [silent](../docs/clients.md#when-a-node-falls-silent) follower. Before 2.10 it can still wait there for its timeout, as can a Java consumer with fewer than two other connections.

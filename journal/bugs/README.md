@@ -1,6 +1,6 @@
 # Bugs
 
-Each has who found it, how it showed, its cause, the fix with its cost, and the test. [The known issues](../../docs/known-issues.md) are those that are open.
+Each has who found it, how it showed, its cause, the fix with its cost, and the test. [The known issues](../../docs/known-issues.md) are those that are open, with [some minor ones](minor-open-issues.md).
 [What the fixes cost](../cost-of-correctness.md) was also measured for all of them together.
 
 - [A Fetch answer passed its limit though no batch did](fetch-over-max-bytes.md)

@@ -12,7 +12,7 @@ import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
 
-/** Where Baton's group settings differ from Kafka's defaults. docs/limits.md has the reasons. */
+/** Where Baton's group settings differ from Kafka's. journal/group-coordinator.md says why. */
 public final class GroupSettings {
   /** Flink asks for this much by default. */
   public static final long MAX_TRANSACTION_TIMEOUT_MS = Duration.ofHours(1).toMillis();
