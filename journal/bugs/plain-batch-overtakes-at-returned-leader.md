@@ -1,17 +1,20 @@
-# A plain batch overtook earlier ones when its leader lost the lead and got it back
+# A plain batch overtook earlier ones after two handoffs in a row
 
-**Found by** the simulator's seeds of adoption, in 3 of 800.
+**Found by** the simulator's seeds of adoption, in 3 of 800, and after a first fix in 1 of 350 (`--kind adoption --seed 1334`).
 
 **How it showed.** A producer without idempotence had two acknowledged batches stored in the wrong order, after two handoffs 55 ms apart.
 
-**Cause.** Its node lets a batch follow those under way if they went to the same node. That node had passed them on to the leader between, and got them back after the later one.
-A fronted partition makes that likelier, as batches wait at each leader for Kafka.
+**Cause.** Only the node that a batch starts from kept it behind those under way. A former leader that passed batches on did not, since one may come round to it again and would have waited for itself.
+So if the first node had not heard of either handoff, the former leader sent one batch to the second leader, and the next straight to the third, or stored it itself.
 
-**Fix.** They must also have gone in the same leader epoch (`Calls.Remote`).
+**Wrong guesses.** That the lead must return to the same node, and that the first node could tell by the leader epoch (`Calls.Remote`). That fixed only the case in which it has heard of the new epoch.
+Nor does it take an adoption, which only makes batches wait longer at each leader. Two ordinary handoffs do it.
 
-**Left.** A batch whose node has not heard of the new epoch can still overtake. One later seed in 350 fails in what seems to be that way (`--kind adoption --seed 1334`).
-The leader could hold it while it awaits batches of that node which it passed on under a later route. That is not built.
+**Fix.** Every node on the way keeps the rule, for each sender and number of hops (`BatchLines`). A batch that comes round has made more hops, so it is in another line.
+The sender's leader epoch would not do in the place of the hops: while Baton's nodes are Kafka's brokers, a failover does not raise it.
 
-**Cost.** After a renewal, a plain batch waits once for the answers to those before it.
+**Left.** A node of 0.11.0 or earlier does not count hops, so batches that pass through one are as they were.
 
-**Tests.** `FrontStoriesTest.aPlainBatchDoesNotOvertakeOneThatItsLeaderPassedOnBeforeItLedAgain`.
+**Cost.** After a second handoff, a plain batch waits at the former leader for the answers to those before it.
+
+**Tests.** `PassedOnBatchStoriesTest`, and `FrontStoriesTest.aPlainBatchDoesNotOvertakeOneThatItsLeaderPassedOnBeforeItLedAgain`.

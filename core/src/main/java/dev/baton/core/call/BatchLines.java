@@ -13,13 +13,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps batches without sequence numbers in order while their partition changes leader. All that
  * are under way are at one place: a term of this node, or another node. One for any other place
- * waits until they are answered, as they may yet be stored, or come back to be sent on.
+ * waits until they are answered, as they may yet be stored, or come back to be sent on. Every node
+ * on their way keeps this rule, as the one before it may not have heard of the change.
  *
  * @param <T> a batch
  */
 final class BatchLines<T> {
-  /** The batches of a partition that came from one node. */
-  record Key(PartitionId partition, int origin) {}
+  /**
+   * The batches of a partition that came from one node, after so many hops. One that comes round
+   * again has made more, and so never waits for itself.
+   */
+  record Key(PartitionId partition, int from, int hops) {}
 
   interface Resumer<T> {
     /** Called in the batches' order. One that is overtaken must not be stored any more. */

@@ -154,7 +154,7 @@ public final class Calls {
   public void call(PartitionId partition, Request request, Sender sender, Consumer<Reply> done) {
     var pending = new Pending(++lastId, partition, request, done);
     pending.sender = sender;
-    pending.line = lineOf(pending, host.node());
+    pending.line = lineOf(pending, host.node(), 0);
     // Nothing would put plain batches in order again that went by different ways.
     pending.mayDetour = pending.line == null;
     if (request.hasWriter()) {
@@ -244,7 +244,7 @@ public final class Calls {
       return;
     }
     var pending = new Pending(++lastId, partition, call.getRequest(), answer);
-    pending.line = lineOf(pending, from.getNode());
+    pending.line = lineOf(pending, from.getNode(), call.getHops());
     pending.minRouteVersion = call.getRouteVersion();
     pending.holdLeftMs = call.getHoldMs();
     if (call.getRequest().getWrite().hasCatalogChange()) {
@@ -395,9 +395,9 @@ public final class Calls {
             >= route.getLeg().getMembersCount();
   }
 
-  private static BatchLines.@Nullable Key lineOf(Pending pending, int origin) {
+  private static BatchLines.@Nullable Key lineOf(Pending pending, int from, int hops) {
     return UnsequencedWrites.isUnsequenced(pending.request)
-        ? new BatchLines.Key(pending.partition, origin)
+        ? new BatchLines.Key(pending.partition, from, hops)
         : null;
   }
 
@@ -481,8 +481,9 @@ public final class Calls {
       }
     }
     BatchLines.Key line = pending.line;
-    // Another node's batch may come round to this one again, and must not wait for itself then.
-    if (line != null && line.origin() == host.node()) {
+    // A batch whose hops an earlier release has not counted could come round and wait for itself.
+    if (line != null && (line.from() == host.node() || line.hops() > 0)) {
+      call.setHops(line.hops() + 1);
       lines.onSent(line, pending.id, new Remote(node, route.getLeaderEpoch()));
       pending.onAnswer = reply -> leaveLine(line, pending, reply, false);
     } else {
