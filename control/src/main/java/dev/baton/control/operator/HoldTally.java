@@ -44,7 +44,7 @@ final class HoldTally {
   }
 
   /** Null if no partition has standbys. */
-  @Nullable HoldLag lag() {
+  @Nullable HoldLag lag(long wallClockMs) {
     if (held.isEmpty()) {
       return null;
     }
@@ -56,7 +56,14 @@ final class HoldTally {
     return new HoldLag(
         held.size(),
         (int) held.stream().filter(route -> !isKnown(route)).count(),
-        samples.stream().mapToLong(LagSample::getHoldLagMs).max().orElse(0),
+        samples.stream().mapToLong(it -> lagMsAt(wallClockMs, it)).max().orElse(0),
         samples.stream().mapToLong(LagSample::getHoldLagRecords).sum());
+  }
+
+  /** What a standby lacked at a sample, it may lack still. */
+  private static long lagMsAt(long wallClockMs, LagSample sample) {
+    return sample.getHoldLagMs() == 0
+        ? 0
+        : sample.getHoldLagMs() + Math.max(0, wallClockMs - sample.getAtMs());
   }
 }

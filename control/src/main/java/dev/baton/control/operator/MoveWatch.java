@@ -230,7 +230,7 @@ final class MoveWatch {
         tally.withStandbys,
         tally.withStandbys == 0 ? 0 : sum(NodeCount::getStandbyBytes),
         tally.kafka.laggingStandbys().orElse(null),
-        tally.hold.lag());
+        tally.hold.lag(host.scheduler().wallClockMs()));
   }
 
   private boolean isMissed(int node) {

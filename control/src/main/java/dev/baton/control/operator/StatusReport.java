@@ -134,7 +134,7 @@ public final class StatusReport {
             .flatMap(List::stream)
             .limit(MAX_PROBLEMS)
             .toList(),
-        hold.lag());
+        hold.lag(host.scheduler().wallClockMs()));
   }
 
   private List<RealmStatus.Problem> stranded(Collection<String> clusters) {

@@ -2,7 +2,8 @@ package dev.baton.core.api;
 
 /**
  * How far the standbys of a hold are behind. It is what a loss of the other cluster would cost, and
- * what the way back must first catch up on. Writes of the last half second are not counted.
+ * what the way back must first catch up on. Both figures are upper bounds, but writes of about
+ * the last second may not count yet.
  *
  * @param partitions the users' partitions that have standbys
  * @param unknownPartitions those with a leader or standby that is out of reach, or has yet to
@@ -28,7 +29,7 @@ public record HoldLag(int partitions, int unknownPartitions, long ms, long recor
     if (unknownPartitions == 0) {
       return lags() ? behind : "in step";
     }
-    return (lags() ? "at least " + behind + ", and " : "")
+    return (lags() ? behind + " where that is known, and " : "")
         + "behind by an unknown amount on %,d partitions".formatted(unknownPartitions);
   }
 }

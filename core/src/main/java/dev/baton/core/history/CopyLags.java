@@ -1,5 +1,6 @@
 package dev.baton.core.history;
 
+import dev.baton.core.api.HoldLag;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
@@ -36,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * snapshot has left it. Each publishes its part in its state. A leader also tells the relay where
  * its log ends, so that {@code abandon} can say what was lost with it.
  *
- * <p>Silence is no good news: a sample counts only for the {@link LedTerms} that it names.
+ * <p>Silence is no good news: a sample counts only for the {@link LedTerms} that it names. Its
+ * figures are upper bounds, but for what has committed since the sample before.
  */
 public final class CopyLags {
   private static final long MIN_PERIOD_MS = 500;
@@ -103,17 +105,26 @@ public final class CopyLags {
     if (known == null || route == null || route.getLeg().getCluster().equals(host.cluster())) {
       return Optional.empty();
     }
-    if (known.heard != null && known.heard.getEndOffset() > replica.state().data().endOffset()) {
-      return Optional.of(known.heard);
+    LastWord.Builder word =
+        known.heard != null && known.heard.getEndOffset() > replica.state().data().endOffset()
+            ? known.heard.toBuilder()
+            : LastWord.newBuilder()
+                .setAtMs(known.vouched.getAtMs())
+                .setCompleteUntilMs(known.vouched.getCompleteUntilMs());
+    word.setCompleteUntilMs(Math.min(word.getCompleteUntilMs(), relayedUntilMs(route)));
+    return word.getAtMs() == 0 ? Optional.empty() : Optional.of(word.build());
+  }
+
+  /** A leader speaks only of the relay, and this node may be one that the relay found behind. */
+  private long relayedUntilMs(Route route) {
+    long untilMs = Long.MAX_VALUE;
+    for (int node : route.getStandbys().getNodesList()) {
+      LagSample sample = host.directory().lastNodeState(node).getLag();
+      if (node != host.node() && sample.hasRelayedUntilMs()) {
+        untilMs = Math.min(untilMs, sample.getRelayedUntilMs());
+      }
     }
-    LagSample sample = known.vouched;
-    return sample.getAtMs() == 0
-        ? Optional.empty()
-        : Optional.of(
-            LastWord.newBuilder()
-                .setAtMs(sample.getAtMs())
-                .setCompleteUntilMs(sample.getCompleteUntilMs())
-                .build());
+    return untilMs;
   }
 
   private void onRoute(Route route) {
@@ -153,6 +164,7 @@ public final class CopyLags {
     long lagMs;
     double records;
     long completeUntilMs = wallClockMs - unseenMs;
+    long relayedUntilMs = Long.MAX_VALUE;
 
     void expect(Route route) {
       expected.add(route);
@@ -185,7 +197,7 @@ public final class CopyLags {
       List<Integer> far = LedTerms.farNodes(replica.route());
       if (known.term != null && known.term.isOpen() && !far.isEmpty()) {
         // Without a quorum, another member may be taking writes.
-        if (known.term.hasQuorumThatStays()) {
+        if (known.term.hasQuorumThatStays() && known.term.wasFollowedAt(nowMs - MIN_PERIOD_MS)) {
           measured.add(replica.route());
         }
         addAsLeader(replica, known, far);
@@ -207,17 +219,14 @@ public final class CopyLags {
 
     void addAsLeader(Replica replica, Watched known, List<Integer> far) {
       long index = confirmedBy(replica, far).max().orElse(-1);
-      Unconfirmed.Lag lag = measure(replica, known, index);
+      Unconfirmed.Lag lag = measure(replica, known, index, nowMs);
       if (!known.unconfirmed.hasConfirmedAny()) {
         completeUntilMs = 0;
       }
       if (lag == null) {
         return;
       }
-      long untilMs =
-          known.unconfirmed.hasConfirmedAny()
-              ? wallClockMs - (nowMs - lag.sinceMs()) - unseenMs
-              : 0;
+      long untilMs = wallClockOf(lag);
       completeUntilMs = Math.min(completeUntilMs, untilMs);
       var word =
           LastWord.newBuilder()
@@ -231,25 +240,53 @@ public final class CopyLags {
           .ifPresent(relay -> notices.add(new Notice(replica.id(), known, relay, word)));
     }
 
+    /** An entry may have been long on its way here, so its age counts from its leader's word. */
     void addAsRelay(Replica replica, Watched known) {
       List<Integer> standbys = replica.route().getStandbys().getNodesList();
-      var _ = measure(replica, known, confirmedBy(replica, standbys).min().orElse(Long.MAX_VALUE));
+      long index = confirmedBy(replica, standbys).min().orElse(Long.MAX_VALUE);
+      long untilMs = hasEntriesUntilMs(replica);
+      Unconfirmed.Lag lag =
+          measure(
+              replica,
+              known,
+              index,
+              untilMs == 0 ? Unconfirmed.UNKNOWN : nowMs - (wallClockMs - untilMs));
+      if (lag != null) {
+        relayedUntilMs =
+            Math.min(relayedUntilMs, known.unconfirmed.reachesBackTo(index) ? wallClockOf(lag) : 0);
+      }
+    }
+
+    /** Of a copy: its log has all that had committed by then. Zero if that is not known. */
+    long hasEntriesUntilMs(Replica replica) {
+      long saidMs = lastWord(replica).map(LastWord::getCompleteUntilMs).orElse(0L);
+      Chunk open = replica.state().data().records().open();
+      return saidMs == 0 || open == null ? saidMs : Math.max(saidMs, open.getLastAppendMs());
     }
 
     /** Entries count from the sample after their own, by when a healthy link has confirmed them. */
-    Unconfirmed.@Nullable Lag measure(Replica replica, Watched known, long confirmedIndex) {
+    Unconfirmed.@Nullable Lag measure(
+        Replica replica, Watched known, long confirmedIndex, long hasAllUntilMs) {
       long endOffset = replica.state().data().endOffset();
       known.unconfirmed.confirm(confirmedIndex);
-      Unconfirmed.Lag lag = known.unconfirmed.lag(confirmedIndex, endOffset).orElse(null);
-      known.unconfirmed.mark(nowMs, replica.state().index(), endOffset);
+      Unconfirmed.Lag lag = known.unconfirmed.lag(endOffset).orElse(null);
+      known.unconfirmed.mark(hasAllUntilMs, replica.state().index(), endOffset);
       known.unconfirmed.confirm(confirmedIndex);
-      isLagUnknown |=
-          replica.route().hasStandbys() && !known.unconfirmed.reachesBackTo(confirmedIndex);
-      if (lag != null && replica.route().hasStandbys()) {
-        lagMs = Math.max(lagMs, nowMs - lag.sinceMs());
+      if (!replica.route().hasStandbys()) {
+        return lag;
+      }
+      isLagUnknown |= !known.unconfirmed.reachesBackTo(confirmedIndex);
+      if (lag != null) {
+        boolean isTimed = lag.sinceMs() != Unconfirmed.UNKNOWN;
+        isLagUnknown |= !isTimed;
+        lagMs = Math.max(lagMs, isTimed ? nowMs - lag.sinceMs() : 0);
         records += lag.records();
       }
       return lag;
+    }
+
+    long wallClockOf(Unconfirmed.Lag lag) {
+      return lag.sinceMs() == Unconfirmed.UNKNOWN ? 0 : wallClockMs - (nowMs - lag.sinceMs());
     }
 
     /** Every standby counts its own, so each adds only its share. */
@@ -257,10 +294,10 @@ public final class CopyLags {
       History history = replica.state().data().records();
       long first = Holes.firstMissing(host.store(), history, 0);
       if (first >= history.endOffset()) {
-        lastWord(replica).ifPresent(word -> known.completeUntilMs = word.getCompleteUntilMs());
+        known.completeUntilMs = Math.max(known.completeUntilMs, hasEntriesUntilMs(replica));
         return;
       }
-      long appendedMs = appendedAtMs(history, first);
+      long appendedMs = earliestAppendMs(history, first);
       boolean isRecent = first >= replica.route().getSealOffset();
       lagMs =
           Math.max(lagMs, wallClockMs - Math.max(appendedMs, isRecent ? known.completeUntilMs : 0));
@@ -278,16 +315,24 @@ public final class CopyLags {
         host.directory().setNodeState(state.clearLag());
         return;
       }
-      host.directory()
-          .setNodeState(
-              state.setLag(
-                  LagSample.newBuilder()
-                      .setHoldLagMs(lagMs)
-                      .setHoldLagRecords((long) Math.ceil(records))
-                      .setHoldLagUnknown(isLagUnknown)
-                      .setLedTerms(measured.digest(host.node()))
-                      .setAtMs(wallClockMs)
-                      .setCompleteUntilMs(completeUntilMs)));
+      LagSample.Builder sample =
+          LagSample.newBuilder()
+              .setHoldLagMs(lagMs)
+              .setHoldLagRecords((long) Math.ceil(records))
+              .setHoldLagUnknown(isLagUnknown)
+              .setLedTerms(measured.digest(host.node()))
+              .setAtMs(wallClockMs)
+              .setCompleteUntilMs(completeUntilMs);
+      if (relayedUntilMs != Long.MAX_VALUE) {
+        sample.setRelayedUntilMs(relayedUntilMs);
+      }
+      boolean beginsToLag =
+          lagMs >= HoldLag.IN_STEP_MS && state.getLag().getHoldLagMs() < HoldLag.IN_STEP_MS;
+      host.directory().setNodeState(state.setLag(sample));
+      if (beginsToLag) {
+        // A link at rest would leave its peer with good news for seconds.
+        host.peers().announceNodeState();
+      }
       long periodMs = Math.clamp(watched.size() / REPLICAS_PER_MS, MIN_PERIOD_MS, MAX_PERIOD_MS);
       host.scheduler().after(periodMs, CopyLags.this::sample);
     }
@@ -313,17 +358,12 @@ public final class CopyLags {
     return nodes.stream().flatMapToLong(node -> replica.confirmedBy(node).stream());
   }
 
-  /** The writes within a chunk are taken to be even. */
-  private static long appendedAtMs(History history, long offset) {
-    Chunk chunk =
-        history.chunks().stream().filter(it -> it.getEndOffset() > offset).findFirst().orElse(null);
-    if (chunk == null) {
-      return Long.MAX_VALUE;
-    }
-    double before =
-        Math.max(0, offset - chunk.getFirstOffset())
-            / (double) (chunk.getEndOffset() - chunk.getFirstOffset());
-    return chunk.getFirstAppendMs()
-        + (long) (before * (chunk.getLastAppendMs() - chunk.getFirstAppendMs()));
+  /** All of a chunk's records may have come in a burst at its start. */
+  private static long earliestAppendMs(History history, long offset) {
+    return history.chunks().stream()
+        .filter(chunk -> chunk.getEndOffset() > offset)
+        .mapToLong(Chunk::getFirstAppendMs)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 }

@@ -8,36 +8,40 @@ import org.jspecify.annotations.Nullable;
 /**
  * When a replica's entries committed, for as long as a receiver has yet to confirm them. It turns
  * the index that the receiver has reached into a lag in time and in records.
+ *
+ * <p>Writes come in bursts, so nothing is known of those between two marks. A receiver that lacks
+ * one of them is taken to lack all, and the first to have followed the earlier mark at once.
  */
 final class Unconfirmed {
-  /** With more, neighbours are merged in pairs, and the writes within one are taken to be even. */
-  private static final int MAX_MARKS = 32;
+  /** Stands for a time that is not known, and is before all others. */
+  static final long UNKNOWN = Long.MIN_VALUE;
 
-  /** The entries after the mark before, which were first seen from one time to the other. */
-  private record Mark(long fromMs, long toMs, long index, long endOffset) {}
+  /** With more, the two closest are merged. So a time is too early by a 30th of the lag at most. */
+  private static final int MAX_MARKS = 64;
+
+  /** The entries after the mark before, which all committed after that time. */
+  private record Mark(long afterMs, long index, long endOffset) {}
 
   /**
-   * @param sinceMs when the oldest entry that the receiver lacks was first seen
+   * @param sinceMs the receiver has all that committed until then
+   * @param records it lacks so many at most
    */
   record Lag(long sinceMs, long records) {}
 
   private final List<Mark> marks = new ArrayList<>(2);
   private @Nullable Mark confirmed;
+  private long completeUntilMs = UNKNOWN;
 
-  /** Notes where the log ends now. */
-  void mark(long nowMs, long index, long endOffset) {
+  /** Notes where the log ends now, and that it has all that committed until that time. */
+  void mark(long untilMs, long index, long endOffset) {
     Mark last = marks.isEmpty() ? confirmed : marks.getLast();
-    if (last != null && index <= last.index()) {
-      return;
+    if (last == null || index > last.index()) {
+      marks.add(new Mark(completeUntilMs, index, endOffset));
     }
-    if (marks.size() == MAX_MARKS) {
-      for (int i = 0; i < marks.size(); i++) {
-        Mark later = marks.remove(i + 1);
-        marks.set(
-            i, new Mark(marks.get(i).fromMs(), later.toMs(), later.index(), later.endOffset()));
-      }
+    completeUntilMs = Math.max(completeUntilMs, untilMs);
+    if (marks.size() > MAX_MARKS) {
+      mergeClosest();
     }
-    marks.add(new Mark(nowMs, nowMs, index, endOffset));
   }
 
   void confirm(long index) {
@@ -46,25 +50,14 @@ final class Unconfirmed {
     }
   }
 
-  /**
-   * Empty if every mark is confirmed. Records from before the first mark are not counted.
-   *
-   * @param index the last that was confirmed
-   */
-  Optional<Lag> lag(long index, long endOffset) {
+  /** Empty if every mark is confirmed. Records from before the first mark are not counted. */
+  Optional<Lag> lag(long endOffset) {
     if (marks.isEmpty()) {
       return Optional.empty();
     }
     Mark next = marks.getFirst();
-    if (confirmed == null) {
-      return Optional.of(new Lag(next.fromMs(), endOffset - next.endOffset()));
-    }
-    double done =
-        Math.max(0, index - confirmed.index()) / (double) (next.index() - confirmed.index());
-    long offset =
-        confirmed.endOffset() + (long) (done * (next.endOffset() - confirmed.endOffset()));
-    return Optional.of(
-        new Lag(next.fromMs() + (long) (done * (next.toMs() - next.fromMs())), endOffset - offset));
+    Mark had = confirmed == null ? next : confirmed;
+    return Optional.of(new Lag(next.afterMs(), endOffset - had.endOffset()));
   }
 
   /** Whether the marks reach back to a receiver at that index, and so show all of its lag. */
@@ -77,5 +70,18 @@ final class Unconfirmed {
    */
   boolean hasConfirmedAny() {
     return confirmed != null;
+  }
+
+  private void mergeClosest() {
+    int first = 0;
+    for (int i = 1; i + 2 < marks.size(); i++) {
+      first = spanOfPair(i) < spanOfPair(first) ? i : first;
+    }
+    Mark later = marks.remove(first + 1);
+    marks.set(first, new Mark(marks.get(first).afterMs(), later.index(), later.endOffset()));
+  }
+
+  private double spanOfPair(int first) {
+    return (double) marks.get(first + 2).afterMs() - marks.get(first).afterMs();
   }
 }

@@ -8,6 +8,7 @@ import dev.baton.core.model.Hot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
+import dev.baton.core.peer.Link;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
@@ -129,6 +130,21 @@ public final class Leadership {
     return !host.directory().isLeaving(self)
         && quorum.isReached(
             node -> host.directory().isLeaving(node) ? null : replica.participant(node));
+  }
+
+  /**
+   * Whether a quorum still followed this term at that time, which costs no message. A member that
+   * gives up on its leader resets their link, and that ends its feed.
+   */
+  public boolean wasFollowedAt(long atMs) {
+    return !replica.hasMissedResets()
+        && quorum.isReached(
+            node -> {
+              Link link = host.directory().link(node);
+              boolean hasAnswered =
+                  link != null && link.delay.hasAnsweredSince(atMs) && matchIndex(node) > 0;
+              return node == self || hasAnswered ? receiver(node) : null;
+            });
   }
 
   /** Has {@link Replica#prefetch} load the service's {@link Hot} objects too. */

@@ -355,7 +355,7 @@ public final class Replica {
         || follower.concerns(node);
   }
 
-  private boolean hasMissedResets() {
+  boolean hasMissedResets() {
     return resetsTaken != replicas.resets().count();
   }
 

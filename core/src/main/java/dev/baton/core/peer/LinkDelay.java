@@ -28,6 +28,7 @@ public final class LinkDelay {
 
   private long sentSequence;
   private long confirmedSequence;
+  private long confirmedSentAtMs = Long.MIN_VALUE;
 
   /** The queue as a percentage of the one at which the link is short. */
   public int percent() {
@@ -54,6 +55,11 @@ public final class LinkDelay {
   /** What the queues that stand now add to that. */
   long queueMs() {
     return queue.percent() * LIMIT_MS / 100;
+  }
+
+  /** Whether the peer has answered an envelope that left at that time or later. */
+  public boolean hasAnsweredSince(long sentAtMs) {
+    return confirmedSentAtMs >= sentAtMs;
   }
 
   boolean isTimed() {
@@ -83,7 +89,8 @@ public final class LinkDelay {
     long confirmed = Math.min(envelope.getConfirmsSequence(), sentSequence);
     boolean timed = wasUp && envelope.hasConfirmDelayMs();
     for (long next = sentSequence - sendTimesMs.size() + 1; next <= confirmed; next++) {
-      long tripMs = nowMs - sendTimesMs.pollLong() - envelope.getConfirmDelayMs();
+      confirmedSentAtMs = sendTimesMs.pollLong();
+      long tripMs = nowMs - confirmedSentAtMs - envelope.getConfirmDelayMs();
       if (timed && next == confirmedSequence + 1 && tripMs >= -1) {
         queue.add(Math.max(tripMs, 0), nowMs);
       }

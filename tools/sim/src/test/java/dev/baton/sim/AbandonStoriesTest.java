@@ -176,6 +176,29 @@ class AbandonStoriesTest extends Stories {
         .matches(it -> it.missed().keptUntilMs() < lostAtMs);
   }
 
+  /** It still counts its members as up, since its own beats have stood still. */
+  @Test
+  void aLeaderThatWakesAfterAnotherWasElectedDoesNotVouchForTheStandbys() {
+    start(3, 3);
+    hold();
+    scenario.write(partition, 10);
+    scenario.runFor(2_000);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    Machine sleeper = leader();
+    List<Machine> others = realm.cluster(NEW).stream().filter(not(sleeper::equals)).toList();
+    wires.cut(others, realm.cluster(OLD));
+    wires.cut(others, List.of(sleeper));
+    sleeper.pause();
+    scenario.runFor(4_000);
+    assertThat(others).contains(leader());
+    sleeper.resume();
+
+    for (int ms = 0; ms < 2_000; ms += 20) {
+      scenario.runFor(20);
+      assertThat(realm.machine(1).process().status().hold().keepsUp()).as("at %d ms", ms).isFalse();
+    }
+  }
+
   @Test
   void standbysThatLagAreNeverInStepWhileTheLeaderChanges() {
     start(3, 3);

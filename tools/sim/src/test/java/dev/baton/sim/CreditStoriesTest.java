@@ -218,13 +218,33 @@ class CreditStoriesTest extends OperatorStories {
               .count();
       HoldLag lag = status().wayBack().lag();
       assertThat(lag.records()).isCloseTo(lacking, within(150 + lacking / 10));
-      assertThat(lag.ms()).isCloseTo(10 * (acknowledged - firstLacking), within(2_000L));
+      // A hole counts from the start of its chunk, which is up to 5 s earlier here.
+      assertThat(lag.ms() - 10 * (acknowledged - firstLacking)).isBetween(0L, 5_000L);
     }
     assertThat(loadNotes())
         .anyMatch(it -> it.matches("Standbys are \\d+ s and .* records behind.*"));
 
     narrow.mend();
     scenario.runUntil("they are in step", () -> leader().process().status().hold().keepsUp());
+  }
+
+  /** The first standby gets ten seconds of writes at once, and the others get none of them. */
+  @Test
+  void writesAreNoYoungerForHavingReachedTheRelayLate() {
+    goOutHeld();
+    batchBytes = 100;
+    write(100);
+    scenario.runFor(3_000);
+    long stoppedAtMs = realm.timeline().nowMs();
+    wires.drop((from, _, it) -> Routes.isStandby(route(), from) && isOurs(it) && it.hasAppend());
+    Wires.Mend far =
+        wires.drop((_, to, it) -> Routes.isStandby(route(), to) && isOurs(it) && it.hasAppend());
+    scenario.runFor(10_000);
+    far.mend();
+    scenario.runFor(3_000);
+
+    assertThat(leader().process().status().hold().ms())
+        .isGreaterThanOrEqualTo(realm.timeline().nowMs() - stoppedAtMs - 100);
   }
 
   @Test
