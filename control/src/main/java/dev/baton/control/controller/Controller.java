@@ -26,6 +26,10 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Duty;
+import java.util.stream.Stream;
+import dev.baton.core.state.MaintenanceTable;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Finding;
@@ -405,7 +409,12 @@ public final class Controller {
     } else if (outdatedPlan || (unaware && !move.getWithKafka() && scope.selects(item))) {
       // Once a partition has this entry, no earlier move can take it away.
       Plan.Builder plan = Plan.newBuilder().setMoveId(move.getId());
+      if (keepsCopy(item, scope)) {
+        plan.setTarget(route.getPlanned()).setCopyFirst(true).setCopyPaused(true);
+      }
       queue.note(item, plannedHere ? plan.setTarget(route.getPlanned()) : plan);
+    } else if (route.getCopyPaused() && route.getMoveId() == move.getId() && !keepsCopy(item, scope)) {
+      queue.note(item, Plan.newBuilder().setMoveId(move.getId()));
     } else if (plannedHere && host.directory().slowNodes().wouldLead(route.getPlanned())) {
       queue.propose(Priority.RESCUE, item, placer.seat(route.getPlanned().getNodesList()));
     } else if (!kafkaMover.consider(item, scope)
@@ -415,6 +424,23 @@ public final class Controller {
       repairer.repair(item, placer);
       standbys.tend(item);
     }
+  }
+
+  /**
+   * Whether a plan that copies first outlasts the move's change, paused until the target's
+   * controller takes it up again. A pause can last for days, so it gives way to all maintenance.
+   */
+  private boolean keepsCopy(Survey.Item item, MoveScope scope) {
+    Route route = item.route();
+    MaintenanceTable maintenance = catalog.content().maintenance();
+    return route.getCopyFirst()
+        && Routes.isPlannedOn(route, scope.move().getTo())
+        && scope.isToTake(item)
+        && scope.move().getState() != Move.State.CANCELLED
+        && maintenance.featureLevel() >= FeatureLevel.PAUSED_COPIES
+        && !maintenance.isUpgrading()
+        && Stream.concat(Routes.nodes(route.getLeg()).stream(), route.getPlanned().getNodesList().stream())
+            .allMatch(node -> host.directory().duties().of(node) == Duty.IN_SERVICE);
   }
 
   /** No event marks when a node has been down or up, or a command silent, for long enough. */

@@ -294,6 +294,7 @@ public final class Mover {
     return queue.awaits(item)
         || (route.getMoveId() >= move.getId()
             && Routes.isPlannedOn(route, host.cluster())
+            && !route.getCopyPaused()
             && !host.directory().slowNodes().wouldLead(route.getPlanned())
             && !awaitsAFullLeader(route)
             && route.getPlanned().getNodesList().stream()
@@ -336,7 +337,17 @@ public final class Mover {
             .setCopyFirst(copyFirst)
             .setWave(move.getWave())
             .setHold(move.getHold()),
-        placer.seatNewcomer(item.route(), nodes));
+        canResume(item.route(), nodes.size()) ? item.route().getPlanned() : placer.seatNewcomer(item.route(), nodes));
     return true;
+  }
+
+  /** A copy that was paused goes on with the same nodes, and the same one of them first. */
+  private boolean canResume(Route route, int replicas) {
+    return route.getCopyPaused()
+        && Routes.isPlannedOn(route, host.cluster())
+        && route.getPlanned().getNodesCount() == replicas
+        && !host.directory().slowNodes().wouldLead(route.getPlanned())
+        && route.getPlanned().getNodesList().stream()
+            .allMatch(node -> Placer.takesSeats(host.directory(), node, Routes.partition(route)));
   }
 }

@@ -32,7 +32,7 @@ record Proposal(
   static Route expected(Survey.Item item, Plan plan) {
     return item.route().toBuilder()
         .setPlanned(plan.getTarget())
-        .setCopyFirst(plan.getCopyFirst())
+        .setCopyFirst(plan.getCopyFirst()).setCopyPaused(plan.getCopyPaused())
         .build();
   }
 }

@@ -198,7 +198,14 @@ final class Copier {
   }
 
   private boolean isPaused(Job job) {
-    return isPausedByOperator(job) || waitsForLeader(job);
+    return isPausedByOperator(job) || isPausedBeforeSeal(job) || waitsForLeader(job);
+  }
+
+  /** The members have all the history, so no copy of a planned node is a repair. */
+  private boolean isPausedBeforeSeal(Job job) {
+    return job.replica().route().getCopyPaused()
+        && EarlyCopies.isDue(host, job.replica())
+        && nextHole(job) != null;
   }
 
   /** A leader that has lost its lead leaves the link to its successor, as any follower does. */

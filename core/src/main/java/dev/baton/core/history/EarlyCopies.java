@@ -68,6 +68,7 @@ public final class EarlyCopies {
     int reporter = copied.getForNode() == 0 ? from.getNode() : copied.getForNode();
     tally.versions().put(reporter, copied.getPlacementVersion());
     if (route.getCopyFirst()
+        && !route.getCopyPaused()
         && route.getPlanned().getNodesList().stream()
             .allMatch(
                 node -> tally.versions().getOrDefault(node, -1L) == route.getPlacementVersion())) {

@@ -111,6 +111,9 @@ public final class FeatureLevel {
   /** Every node keeps within a move's limit on the link between its clusters. */
   public static final int LINK_LIMIT = 13;
 
+  /** A plan that copies first can outlast a pause of its move. */
+  public static final int PAUSED_COPIES = 14;
+
   public static final int LATEST = 14;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

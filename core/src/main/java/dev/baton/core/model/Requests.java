@@ -67,6 +67,8 @@ public final class Requests {
   public static Entry.Builder plan(Plan.Builder plan) {
     boolean later = plan.getWave() != 0 || plan.getHold() || plan.hasStandbys();
     int level = plan.hasLends() ? FeatureLevel.PROOFS : later ? FeatureLevel.FENCES : 0;
-    return Entry.newBuilder().setPlan(plan).setFeatureLevel(level);
+    return Entry.newBuilder()
+        .setPlan(plan)
+        .setFeatureLevel(plan.getCopyPaused() ? FeatureLevel.PAUSED_COPIES : level);
   }
 }

@@ -81,6 +81,7 @@ public final class RouteFold {
         route.toBuilder()
             .setMoveId(plan.getMoveId())
             .setCopyFirst(plan.getCopyFirst())
+            .setCopyPaused(plan.getCopyPaused())
             .setHold(plan.getHold())
             .setWave(plan.getWave() == 0 ? route.getWave() : plan.getWave())
             .setPlacementVersion(route.getPlacementVersion() + 1);
@@ -100,7 +101,7 @@ public final class RouteFold {
   public static Route.Builder seal(Route route, Seal seal) {
     Route.Builder next = route.toBuilder();
     if (!seal.hasNext()) {
-      return next.setDeleted(true).clearPlanned().clearCopyFirst().clearFormer().clearStandbys();
+      return next.setDeleted(true).clearPlanned().clearCopyFirst().clearCopyPaused().clearFormer().clearStandbys();
     }
     Leg leg = seal.getNext();
     check(leg.getNumber() == route.getLeg().getNumber() + 1, "legs are numbered in order", leg);

@@ -13,6 +13,7 @@ import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
@@ -107,16 +108,64 @@ class RegionStoriesTest extends OperatorStories {
   }
 
   @Test
-  void aPauseStopsACopyThatComesFirst() {
+  void aPauseStopsACopyThatComesFirstAndKeepsWhatHasCrossed() {
+    pauseInMidCopy();
+    long copied = copiedBytes();
+    scenario.runFor(20_000);
+    assertThat(copiedBytes()).isEqualTo(copied);
+    assertThat(status().unsettled()).isZero();
+    assertThat(status().stuck()).isEmpty();
+
+    scenario.order("resume", Operator::resumeMove);
+    awaitOpenOn(NEW);
+    awaitRelease();
+    assertThat(copiedBytes()).isLessThan(HISTORY * 11 / 10);
+    assertThat(bytesReadFromTheLeader()).isEqualTo(HISTORY);
+  }
+
+  @Test
+  void aCopyThatWasCompleteAtThePauseDoesNotTakeOver() {
+    begin(1, HISTORY);
+    var reports = wires.drop((_, _, it) -> it.hasHistoryCopied());
+    start(move(0, false));
+    awaitCrossed(HISTORY);
+    scenario.runFor(3_000);
+    scenario.order("pause", Operator::pauseMove);
+    scenario.runUntil("it is paused", () -> route().getCopyPaused());
+    reports.mend();
+    wires.cut(realm.cluster(OLD), realm.cluster(NEW));
+    scenario.runFor(3_000);
+    wires.heal();
+    scenario.runFor(10_000);
+    assertThat(route().getLeg().getCluster()).isEqualTo(OLD);
+
+    scenario.order("resume", Operator::resumeMove);
+    awaitOpenOn(NEW);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cancel", "drain a source", "drain a target"})
+  void aPausedCopyGivesWay(String to) {
+    pauseInMidCopy();
+    if (to.equals("cancel")) {
+      scenario.order("cancel", Operator::cancelMove);
+    } else {
+      int node = to.endsWith("source") ? route().getLeader() : route().getPlanned().getNodes(0);
+      var maintenance = realm.machine(1).process().maintenance();
+      this.<Reply>ask((_, done) -> maintenance.drain(List.of(node), done));
+    }
+
+    scenario.runUntil("the plan is gone", () -> !Routes.isPlannedOn(route(), NEW));
+    assertThat(route().getCopyPaused()).isFalse();
+  }
+
+  private void pauseInMidCopy() {
     begin(1, HISTORY);
     start(move(LIMIT, false));
-    awaitCrossed(HISTORY / 10);
+    awaitCrossed(HISTORY / 2);
     scenario.order("pause", Operator::pauseMove);
-    scenario.runFor(1_000);
-    long copied = copiedBytes();
-    scenario.runFor(5_000);
-
-    assertThat(copiedBytes()).isEqualTo(copied);
+    scenario.runFor(2_000);
+    assertThat(route().getCopyPaused()).isTrue();
   }
 
   @ParameterizedTest
