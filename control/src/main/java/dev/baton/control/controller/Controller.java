@@ -23,15 +23,13 @@ import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
-import dev.baton.core.proto.Duty;
-import java.util.stream.Stream;
-import dev.baton.core.state.MaintenanceTable;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.port.Slices;
+import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
@@ -39,12 +37,14 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
+import dev.baton.core.state.MaintenanceTable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -413,7 +413,9 @@ public final class Controller {
         plan.setTarget(route.getPlanned()).setCopyFirst(true).setCopyPaused(true);
       }
       queue.note(item, plannedHere ? plan.setTarget(route.getPlanned()) : plan);
-    } else if (route.getCopyPaused() && route.getMoveId() == move.getId() && !keepsCopy(item, scope)) {
+    } else if (route.getCopyPaused()
+        && route.getMoveId() == move.getId()
+        && !keepsCopy(item, scope)) {
       queue.note(item, Plan.newBuilder().setMoveId(move.getId()));
     } else if (plannedHere && host.directory().slowNodes().wouldLead(route.getPlanned())) {
       queue.propose(Priority.RESCUE, item, placer.seat(route.getPlanned().getNodesList()));
@@ -439,7 +441,8 @@ public final class Controller {
         && scope.move().getState() != Move.State.CANCELLED
         && maintenance.featureLevel() >= FeatureLevel.PAUSED_COPIES
         && !maintenance.isUpgrading()
-        && Stream.concat(Routes.nodes(route.getLeg()).stream(), route.getPlanned().getNodesList().stream())
+        && Stream.concat(
+                Routes.nodes(route.getLeg()).stream(), route.getPlanned().getNodesList().stream())
             .allMatch(node -> host.directory().duties().of(node) == Duty.IN_SERVICE);
   }
 

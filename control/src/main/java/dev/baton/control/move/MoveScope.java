@@ -169,7 +169,9 @@ public final class MoveScope {
       return Phase.PLANNED;
     }
     if (route.getLeg().getCluster().equals(move.getFrom())) {
-      return Routes.isPlannedOn(route, move.getTo()) && !route.getCopyPaused() ? Phase.SHADOWING : Phase.PLANNED;
+      return Routes.isPlannedOn(route, move.getTo()) && !route.getCopyPaused()
+          ? Phase.SHADOWING
+          : Phase.PLANNED;
     }
     if (Routes.hasHistoryOn(route, move.getFrom())) {
       return route.getOpen() ? Phase.DRAINING : Phase.SEALED;

@@ -337,7 +337,9 @@ public final class Mover {
             .setCopyFirst(copyFirst)
             .setWave(move.getWave())
             .setHold(move.getHold()),
-        canResume(item.route(), nodes.size()) ? item.route().getPlanned() : placer.seatNewcomer(item.route(), nodes));
+        canResume(item.route(), nodes.size())
+            ? item.route().getPlanned()
+            : placer.seatNewcomer(item.route(), nodes));
     return true;
   }
 

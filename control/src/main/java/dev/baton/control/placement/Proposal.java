@@ -32,7 +32,8 @@ record Proposal(
   static Route expected(Survey.Item item, Plan plan) {
     return item.route().toBuilder()
         .setPlanned(plan.getTarget())
-        .setCopyFirst(plan.getCopyFirst()).setCopyPaused(plan.getCopyPaused())
+        .setCopyFirst(plan.getCopyFirst())
+        .setCopyPaused(plan.getCopyPaused())
         .build();
   }
 }

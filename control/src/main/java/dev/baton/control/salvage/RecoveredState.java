@@ -181,7 +181,8 @@ public final class RecoveredState {
     Route.Builder route =
         lost.toBuilder()
             .clearPlanned()
-            .clearCopyFirst().clearCopyPaused()
+            .clearCopyFirst()
+            .clearCopyPaused()
             .clearUpstream()
             .setPlacementVersion(lost.getPlacementVersion() + 1)
             .setLeaderEpoch(Math.max(lost.getLeaderEpoch(), own.getLeaderEpoch()));

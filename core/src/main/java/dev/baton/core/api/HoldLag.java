@@ -2,8 +2,8 @@ package dev.baton.core.api;
 
 /**
  * How far the standbys of a hold are behind. It is what a loss of the other cluster would cost, and
- * what the way back must first catch up on. Both figures are upper bounds, but writes of about
- * the last second may not count yet.
+ * what the way back must first catch up on. Both figures are upper bounds, but writes of about the
+ * last second may not count yet.
  *
  * @param partitions the users' partitions that have standbys
  * @param unknownPartitions those with a leader or standby that is out of reach, or has yet to

@@ -101,7 +101,12 @@ public final class RouteFold {
   public static Route.Builder seal(Route route, Seal seal) {
     Route.Builder next = route.toBuilder();
     if (!seal.hasNext()) {
-      return next.setDeleted(true).clearPlanned().clearCopyFirst().clearCopyPaused().clearFormer().clearStandbys();
+      return next.setDeleted(true)
+          .clearPlanned()
+          .clearCopyFirst()
+          .clearCopyPaused()
+          .clearFormer()
+          .clearStandbys();
     }
     Leg leg = seal.getNext();
     check(leg.getNumber() == route.getLeg().getNumber() + 1, "legs are numbered in order", leg);
