@@ -1,5 +1,6 @@
 package dev.baton.groups;
 
+import dev.baton.core.model.BarrierRequest;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -109,7 +110,7 @@ final class FakeRealm {
       var bounds = Reply.newBuilder().setStartOffset(startOffset).setOffset(endOffset).build();
       return lookups
           .computeIfAbsent(partition, _ -> new BoundLookups(new LookupBudget(1 << 20), 0))
-          .onAnswer(request.getBarrier(), bounds, clock.nowMs());
+          .onAnswer(BarrierRequest.of(request), bounds, clock.nowMs());
     }
     return partitionsDown || partition.index() == downIndex
         ? Replies.of(Status.NO_LEADER)

@@ -1,11 +1,11 @@
 package dev.baton.kafka;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.NodeStats;
-import dev.baton.core.proto.Request;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.adopted.KafkaSide;
@@ -171,7 +171,8 @@ public final class KafkaService implements AutoCloseable {
     protocolLoop.execute(publisher::close);
   }
 
-  private void afterUnreadWrites(PartitionId partition, Request.Barrier question, Runnable done) {
+  private void afterUnreadWrites(
+      PartitionId partition, AwaitEarlierWrites question, Runnable done) {
     var gather = new Gather();
     services.forEach(
         (loop, own) -> {

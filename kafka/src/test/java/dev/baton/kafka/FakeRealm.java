@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.model.BarrierRequest;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.PartitionId;
@@ -350,7 +351,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
       reply.setRouteVersion(log.route.getVersion() + unheardChanges);
     }
     reply.setStartOffset(log.startOffset);
-    return log.lookups.onAnswer(request.getBarrier(), reply.build(), old.scheduler().nowMs());
+    return log.lookups.onAnswer(BarrierRequest.of(request), reply.build(), old.scheduler().nowMs());
   }
 
   void tellOfChange() {

@@ -8,6 +8,7 @@ import static dev.baton.kafka.Samples.listOffsets;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.BarrierRequest;
 import dev.baton.core.model.ConsumerStarts;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.StaleReads;
@@ -376,7 +377,7 @@ class RejoinTest extends OnFakeRealm {
             realm
                 .log(TOPIC, 0)
                 .lookups
-                .onAnswer(barrier.getBarrier(), Replies.OK, realm.old.scheduler().nowMs()));
+                .onAnswer(BarrierRequest.of(barrier), Replies.OK, realm.old.scheduler().nowMs()));
   }
 
   private void joinWith(String assignor) throws IOException {

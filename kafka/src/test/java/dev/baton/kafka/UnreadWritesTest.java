@@ -2,6 +2,7 @@ package dev.baton.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Request;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -150,10 +152,9 @@ class UnreadWritesTest extends OnFakeRealm {
       lead(producer, 2, 7);
       sendAndAwaitQuestions(producer, 1);
       int held = lastQuestion().getWriterRequest();
-      var asker = Request.Barrier.newBuilder().setWriter("app".hashCode()).setWriterEpoch(6);
 
-      var later = ask(realm.fresh, 0, asker.setWriterRequest(held + 1).build());
-      var earlier = ask(realm.fresh, 0, asker.setWriterRequest(held - 1).build());
+      var later = ask(realm.fresh, 0, question("app", 6, OptionalInt.of(held + 1)));
+      var earlier = ask(realm.fresh, 0, question("app", 6, OptionalInt.of(held - 1)));
 
       assertThat(earlier.get()).isZero();
       answerQuestions();
@@ -439,11 +440,14 @@ class UnreadWritesTest extends OnFakeRealm {
 
   /** Gives the partition's end as it was when the node confirmed. */
   private Future<Long> ask(FakeBroker node, String clientId, int index, int epoch) {
-    var question = Request.Barrier.newBuilder().setWriter(clientId.hashCode());
-    return ask(node, index, question.setWriterEpoch(epoch).build());
+    return ask(node, index, question(clientId, epoch, OptionalInt.empty()));
   }
 
-  private Future<Long> ask(FakeBroker node, int index, Request.Barrier question) {
+  private static AwaitEarlierWrites question(String clientId, int epoch, OptionalInt request) {
+    return new AwaitEarlierWrites(0, clientId.hashCode(), OptionalInt.of(epoch), request, false);
+  }
+
+  private Future<Long> ask(FakeBroker node, int index, AwaitEarlierWrites question) {
     var end = new CompletableFuture<Long>();
     realm.run(
         () -> {

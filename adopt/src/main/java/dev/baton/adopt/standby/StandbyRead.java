@@ -1,6 +1,7 @@
 package dev.baton.adopt.standby;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.BarrierRequest.FindEpochEnd;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -8,7 +9,6 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Upstream.Phase;
 import dev.baton.core.proto.UpstreamChange;
@@ -156,8 +156,8 @@ final class StandbyRead {
       state = State.MATCHES;
     } else if (state == State.UNCHECKED) {
       state = State.CHECKING;
-      var question = Request.Barrier.newBuilder().setEndOfEpoch(wanted.lastFetchedEpoch());
-      broker.call(id, Request.newBuilder().setBarrier(question).build(), reply -> epochEnd = reply);
+      var question = new FindEpochEnd(wanted.lastFetchedEpoch());
+      broker.call(id, question.toRequest(), reply -> epochEnd = reply);
     } else if (state == State.CHECKING && epochEnd.hasEndedEpoch()) {
       boolean diverges =
           epochEnd.getEndedEpoch() < wanted.lastFetchedEpoch()

@@ -31,6 +31,8 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.BarrierRequest;
+import dev.baton.core.model.BarrierRequest.ToNode;
 import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
@@ -362,8 +364,8 @@ record NodeBroker(
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     if (UnsequencedWrites.isUnsequenced(request)) {
       unsequenced.call(partition, request, done);
-    } else if (request.getBarrier().hasBehindWritesAt()) {
-      unsequenced.awaitWritesElsewhere(partition, request, done);
+    } else if (BarrierRequest.of(request) instanceof ToNode question) {
+      unsequenced.askNode(question.node(), partition, request, done);
     } else if (HedgedCommits.takes(request)) {
       hedgedCommits.call(partition, request, done);
     } else {

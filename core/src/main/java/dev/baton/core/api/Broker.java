@@ -1,5 +1,6 @@
 package dev.baton.core.api;
 
+import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
@@ -242,8 +243,7 @@ public interface Broker extends RealmView {
 
   /** The port's part in a confirmation to a new leader. */
   interface Intake {
-    /** See {@code Request.Barrier.behind_writes_at}. */
-    void afterUnreadWrites(PartitionId partition, Request.Barrier question, Runnable done);
+    void afterUnreadWrites(PartitionId partition, AwaitEarlierWrites question, Runnable done);
   }
 
   /** The one listener hears the name of a consumer that another node is about to make rejoin. */

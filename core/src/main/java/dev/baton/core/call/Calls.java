@@ -3,6 +3,7 @@ package dev.baton.core.call;
 import dev.baton.core.api.Sender;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
+import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
 import dev.baton.core.model.BrokenInvariant;
 import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.PartitionId;
@@ -185,8 +186,8 @@ public final class Calls {
    * Runs {@code done} once the node that is asked can store no more of the writer's earlier
    * batches.
    */
-  void awaitFormerLeader(PartitionId partition, Request barrier, Runnable done) {
-    formerLeaders.await(partition, barrier, done);
+  void awaitFormerLeader(PartitionId partition, AwaitEarlierWrites question, Runnable done) {
+    formerLeaders.await(partition, question, done);
   }
 
   /** Waits for the plain batches that are under way here to the partitions of that member. */

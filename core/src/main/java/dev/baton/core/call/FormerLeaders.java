@@ -1,6 +1,7 @@
 package dev.baton.core.call;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.peer.NodeDirectory;
@@ -53,10 +54,9 @@ final class FormerLeaders {
   }
 
   /** Runs {@code done} once the node has confirmed, or is fenced. */
-  void await(PartitionId partition, Request barrier, Runnable done) {
-    Request.Barrier question = barrier.getBarrier();
-    int node = question.getBehindWritesAt();
-    var wait = new Wait(keyOf(node, partition, barrier), done);
+  void await(PartitionId partition, AwaitEarlierWrites question, Runnable done) {
+    int node = question.node();
+    var wait = new Wait(new Key(node, partition, question.writer()), done);
     long leftMs = numbered.patienceMs(node, partition) - host.directory().downForMs(node);
     if (leftMs > 0) {
       wait.limit = host.scheduler().after(leftMs, wait::endUnlessUp);
@@ -108,7 +108,7 @@ final class FormerLeaders {
     }
     ask(
         key.partition(),
-        Request.Barrier.newBuilder().setBehindWritesAt(key.node()).setWriter(key.writer()).build(),
+        new AwaitEarlierWrites(key.node(), key.writer()),
         reply -> {
           beingLifted.remove(key);
           if (Replies.isOk(reply)) {
@@ -117,9 +117,9 @@ final class FormerLeaders {
         });
   }
 
-  private void ask(PartitionId partition, Request.Barrier question, Consumer<Reply> done) {
-    var call = Call.newBuilder().setRequest(Request.newBuilder().setBarrier(question));
-    numbered.send(question.getBehindWritesAt(), partition.packed(), call, done);
+  private void ask(PartitionId partition, AwaitEarlierWrites question, Consumer<Reply> done) {
+    var call = Call.newBuilder().setRequest(question.toRequest());
+    numbered.send(question.node(), partition.packed(), call, done);
   }
 
   private final class Wait {

@@ -1,8 +1,8 @@
 package dev.baton.core.call;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.BarrierRequest.AwaitLastWrites;
 import dev.baton.core.model.Gather;
-import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import java.util.Collection;
 import java.util.TreeMap;
@@ -32,15 +32,10 @@ public final class LastWrites {
             gather.partStarted();
             calls.afterBatchesThatNeed(leader, gather::partDone);
           } else if (host.directory().isUp(leader)) {
-            calls.callThrough(leader, route, questionTo(leader), gather.part(_ -> {}));
+            calls.callThrough(
+                leader, route, new AwaitLastWrites(leader).toRequest(), gather.part(_ -> {}));
           }
         });
     gather.then(done);
-  }
-
-  private static Request questionTo(int leader) {
-    return Request.newBuilder()
-        .setBarrier(Request.Barrier.newBuilder().setBehindWritesAt(leader).setBeforeLeaving(true))
-        .build();
   }
 }

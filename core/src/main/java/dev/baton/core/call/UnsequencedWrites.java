@@ -4,6 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.BarrierRequest;
+import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
+import dev.baton.core.model.BarrierRequest.AwaitLastWrites;
+import dev.baton.core.model.BarrierRequest.NoticeOfRejoin;
+import dev.baton.core.model.BarrierRequest.ToNode;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -62,7 +67,7 @@ public final class UnsequencedWrites {
 
   /** Answers a new leader's question, and passes any other call on. */
   public void onCall(Member from, PartitionId partition, Call call) {
-    if (!call.getRequest().getBarrier().hasBehindWritesAt()) {
+    if (!(BarrierRequest.of(call.getRequest()) instanceof ToNode question)) {
       calls.onCall(from, partition, call);
       return;
     }
@@ -70,20 +75,23 @@ public final class UnsequencedWrites {
     if (answer == null) {
       return;
     }
-    Request.Barrier question = call.getRequest().getBarrier();
-    if (question.getBeforeLeaving()) {
-      calls.afterBatchesThatNeed(from.getNode(), () -> answer.accept(Replies.OK));
-    } else if (question.hasConsumer()) {
-      if (question.getWillRejoin()) {
-        rejoinListener.accept(question.getConsumer());
-      }
-      // A node of feature level 5 also asks where that consumer last fetched. It would give clients
-      // the offset of any other answer as the partition's end.
-      answer.accept(Replies.of(Status.NOT_FOUND));
-    } else {
-      intake.afterUnreadWrites(
-          partition, question, () -> afterAnswers(partition, () -> answer.accept(Replies.OK)));
+    switch (question) {
+      case AwaitLastWrites _ ->
+          calls.afterBatchesThatNeed(from.getNode(), () -> answer.accept(Replies.OK));
+      case NoticeOfRejoin notice -> onNotice(notice, answer);
+      case AwaitEarlierWrites earlier ->
+          intake.afterUnreadWrites(
+              partition, earlier, () -> afterAnswers(partition, () -> answer.accept(Replies.OK)));
     }
+  }
+
+  private void onNotice(NoticeOfRejoin notice, Consumer<Reply> answer) {
+    if (notice.willRejoin()) {
+      rejoinListener.accept(notice.consumer());
+    }
+    // A node of feature level 5 also asks where that consumer last fetched. It would give clients
+    // the offset of any other answer as the partition's end.
+    answer.accept(Replies.of(Status.NOT_FOUND));
   }
 
   public void onRejoinNotice(Consumer<String> listener) {
@@ -95,11 +103,10 @@ public final class UnsequencedWrites {
   }
 
   /** For a barrier that names a node. Only one with a writer awaits a node that is down. */
-  public void awaitWritesElsewhere(PartitionId partition, Request barrier, Consumer<Reply> done) {
-    int node = barrier.getBarrier().getBehindWritesAt();
+  public void askNode(int node, PartitionId partition, Request barrier, Consumer<Reply> done) {
     Route route = host.routes().get(partition);
-    if (barrier.hasWriter()) {
-      calls.awaitFormerLeader(partition, barrier, () -> done.accept(Replies.OK));
+    if (barrier.hasWriter() && BarrierRequest.of(barrier) instanceof AwaitEarlierWrites earlier) {
+      calls.awaitFormerLeader(partition, earlier, () -> done.accept(Replies.OK));
     } else if (route == null || node == host.node() || !host.directory().isUp(node)) {
       host.scheduler().soon(() -> done.accept(Replies.of(Status.NO_LEADER)));
     } else {

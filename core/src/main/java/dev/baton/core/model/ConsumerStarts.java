@@ -1,5 +1,6 @@
 package dev.baton.core.model;
 
+import dev.baton.core.model.BarrierRequest.TrackConsumerStart;
 import dev.baton.core.proto.ConsumerStart;
 import dev.baton.core.proto.Request;
 
@@ -18,8 +19,6 @@ public final class ConsumerStarts {
   }
 
   public static Request barrier(ConsumerStart.Builder step) {
-    return Request.newBuilder()
-        .setBarrier(Request.Barrier.newBuilder().setConsumerStart(step))
-        .build();
+    return new TrackConsumerStart(step.build()).toRequest();
   }
 }

@@ -1,7 +1,7 @@
 package dev.baton.core.model;
 
+import dev.baton.core.model.BarrierRequest.CompareWithKafka;
 import dev.baton.core.proto.Begin;
-import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Plan;
@@ -11,13 +11,9 @@ import dev.baton.core.proto.Transaction;
 
 /** The common kinds of {@link Request}. */
 public final class Requests {
-  public static final Request COMPARE_WITH_KAFKA =
-      Request.newBuilder()
-          .setBarrier(Request.Barrier.newBuilder().setComparesWithKafka(true))
-          .build();
+  public static final Request COMPARE_WITH_KAFKA = new CompareWithKafka().toRequest();
 
-  public static final Request BARRIER =
-      Request.newBuilder().setBarrier(Request.Barrier.getDefaultInstance()).build();
+  public static final Request BARRIER = BarrierRequest.Confirm.PLAIN.toRequest();
 
   private Requests() {}
 
@@ -42,20 +38,6 @@ public final class Requests {
   public static Request begin(Transaction transaction, long abortedSerial) {
     var begin = Begin.newBuilder().setTransaction(transaction).setAbortedSerial(abortedSerial);
     return write(Entry.newBuilder().setBegin(begin));
-  }
-
-  /** See {@code Barrier.confirms_copies}. The offset is negative if it is unknown. */
-  public static Request confirmCopies(long offset) {
-    return Request.newBuilder()
-        .setBarrier(Request.Barrier.newBuilder().setConfirmsCopies(true).setCopiesOfOffset(offset))
-        .build();
-  }
-
-  /** See {@code Barrier.pending_commit}. */
-  public static Request promiseOf(Commit pending) {
-    return Request.newBuilder()
-        .setBarrier(Request.Barrier.newBuilder().setPendingCommit(pending))
-        .build();
   }
 
   /** It may be repeated. No leader refuses it, whatever is open and however full its disk is. */

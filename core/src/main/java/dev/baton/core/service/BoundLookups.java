@@ -1,9 +1,10 @@
 package dev.baton.core.service;
 
+import dev.baton.core.model.BarrierRequest;
+import dev.baton.core.model.BarrierRequest.TrackConsumerStart;
 import dev.baton.core.model.ConsumerStarts;
 import dev.baton.core.proto.ConsumerStart;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Request;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,14 +72,16 @@ public final class BoundLookups {
   }
 
   /** Notes a barrier's step, and adds to its answer what it asks of earlier ones. */
-  public Reply onAnswer(Request.Barrier barrier, Reply answer, long nowMs) {
+  public Reply onAnswer(BarrierRequest barrier, Reply answer, long nowMs) {
     if (nowMs - sweptAtMs >= SWEEP_MS) {
       sweptAtMs = nowMs;
       events.removeIf(it -> nowMs - it.atMs > KEPT_MS);
       events.trimToSize();
       budget.onRemoved(this, events.size());
     }
-    ConsumerStart step = barrier.getConsumerStart();
+    if (!(barrier instanceof TrackConsumerStart(ConsumerStart step))) {
+      return answer;
+    }
     switch (step.getStep()) {
       case TOLD -> onTold(step, nowMs);
       case ASKED_FOR_START, ASKED_FOR_END -> onLookup(step, answer, nowMs);

@@ -4,6 +4,8 @@ import dev.baton.core.call.Service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.BarrierRequest;
+import dev.baton.core.model.BarrierRequest.DescribeQuorum;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.RealmSettings;
@@ -66,7 +68,7 @@ final class CatalogService implements Service {
 
   @Override
   public void handle(Request request, Consumer<Reply> done) {
-    if (request.getBarrier().getWithQuorum()) {
+    if (BarrierRequest.of(request) instanceof DescribeQuorum) {
       log.handle(request, Replies.then(reply -> done.accept(withQuorum(reply)), done));
       return;
     }

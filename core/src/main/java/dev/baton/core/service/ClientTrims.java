@@ -2,6 +2,8 @@ package dev.baton.core.service;
 
 import dev.baton.core.call.Service;
 import dev.baton.core.compaction.Compactions;
+import dev.baton.core.model.BarrierRequest;
+import dev.baton.core.model.BarrierRequest.AwaitTrimTurn;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
@@ -19,8 +21,8 @@ record ClientTrims(PartitionId partition, Compactions compactions, Service next)
   public void handle(Request request, Consumer<Reply> done) {
     if (request.getWrite().hasTrim()) {
       compactions.onClientTrim(partition, request.getWrite().getTrim().getBeforeOffset());
-    } else if (request.getBarrier().getBeforeTrimTo() > 0
-        && compactions.shouldClientTrimWait(partition, request.getBarrier().getBeforeTrimTo())) {
+    } else if (BarrierRequest.of(request) instanceof AwaitTrimTurn turn
+        && compactions.shouldClientTrimWait(partition, turn.beforeOffset())) {
       done.accept(Replies.of(Status.NOT_YET, "those records are being compacted"));
       return;
     }

@@ -2,6 +2,8 @@ package dev.baton.core.service;
 
 import dev.baton.core.call.Service;
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.BarrierRequest;
+import dev.baton.core.model.BarrierRequest.CompareWithKafka;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
@@ -96,7 +98,7 @@ final class FrontService implements Service {
       partition
           .steps()
           .admit(write.getUpstream(), done.andThen(_ -> partition.scheduler().soon(this::review)));
-    } else if (request.getBarrier().getComparesWithKafka()) {
+    } else if (BarrierRequest.of(request) instanceof CompareWithKafka) {
       compare(request, done);
     } else if (request.hasBarrier()) {
       data.handle(request, bounds -> done.accept(withOpenEnd(bounds)));

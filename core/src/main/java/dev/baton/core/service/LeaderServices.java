@@ -14,7 +14,6 @@ import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.ClockSteps;
-import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.proto.Chunk;
@@ -72,12 +71,7 @@ public final class LeaderServices {
 
   private final Host host;
   private final Reader reader;
-  private final ScheduleBudget scheduleBudget;
-  private final ProducerBudget producerBudget;
-  private final GroupBudget groupBudget;
-  private final LookupBudget lookupBudget;
-  private final WriteBudget writes;
-  private final WriteBudget deliveries;
+  private final Budgets budgets;
   private final RetentionChecks retentionChecks;
   private final RealmClock realmClock;
   private final KafkaTopicChecks kafkaTopicChecks;
@@ -106,19 +100,13 @@ public final class LeaderServices {
       ProducerLimits producerLimits) {
     this.host = host;
     this.reader = reader;
-    var sizes = new StateSizes(host, replicas);
-    this.scheduleBudget = new ScheduleBudget(host, sizes);
-    this.writes = new WriteBudget(host, host.memory().limit(HeapShare.UNCOMMITTED_WRITES));
-    this.deliveries = new WriteBudget(host, host.memory().limit(HeapShare.DELIVERIES));
-    this.producerBudget = new ProducerBudget(host, sizes, producerLimits);
-    this.groupBudget = new GroupBudget(host, sizes);
-    this.lookupBudget = new LookupBudget(host.memory().limit(HeapShare.CONSUMER_STARTS));
+    this.budgets = Budgets.of(host, replicas, producerLimits);
     this.realmClock = new RealmClock(host, catalog, folder);
     this.retentionChecks = new RetentionChecks(host, catalog);
     this.kafkaTopicChecks = new KafkaTopicChecks(host, catalog);
     this.compactions = compactions;
     this.importedHistory = importedHistory;
-    this.fronts = new Fronts(host, calls, reader, catalog, broker, producerBudget.gaps());
+    this.fronts = new Fronts(host, calls, reader, catalog, broker, budgets.producers().gaps());
     this.calls = calls;
     this.catalog = catalog;
     this.broker = broker;
@@ -137,7 +125,7 @@ public final class LeaderServices {
       var retention = new Retention(host, replica, term, clocks, retentionChecks, open);
       var scheduledDelivery =
           new ScheduledDelivery(
-              host, replica, term, reader, clocks, retention, deliveries.open(term));
+              host, replica, term, reader, clocks, retention, budgets.deliveries().open(term));
       var parts =
           new Led(
               replica,
@@ -148,18 +136,9 @@ public final class LeaderServices {
               new DataService(
                   host,
                   calls,
-                  replica,
-                  term,
                   reader,
-                  open,
-                  clocks,
-                  retention,
-                  scheduledDelivery,
-                  writes,
-                  scheduleBudget,
-                  producerBudget,
-                  groupBudget,
-                  lookupBudget));
+                  new LedPartition(replica, term, clocks, open, retention, scheduledDelivery),
+                  budgets));
       led.put(partition, parts);
       term.whenEnded(
           () -> {
@@ -212,7 +191,7 @@ public final class LeaderServices {
             term,
             parts.clocks(),
             parts.retention(),
-            writes.open(term),
+            budgets.writes().open(term),
             importedHistory);
     return replica.route().getUpstream().getFronted()
         ? new FrontService(new FrontedPartition(fronts, replica, term, steps), parts.service())
@@ -222,7 +201,7 @@ public final class LeaderServices {
   private void openShard(Replica replica, Leadership term) {
     term.whenOpen(
         () -> {
-          var service = new ShardService(host, replica, term, broker, groupBudget);
+          var service = new ShardService(host, replica, term, broker, budgets.groups());
           service.open(coordinators, () -> calls.serve(replica.id(), term, service));
         });
   }

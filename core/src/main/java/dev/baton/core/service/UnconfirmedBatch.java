@@ -1,8 +1,8 @@
 package dev.baton.core.service;
 
 import dev.baton.core.call.Calls;
+import dev.baton.core.model.BarrierRequest.ConfirmCopies;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.model.Requests;
 import dev.baton.core.port.Scheduler;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,7 @@ final class UnconfirmedBatch {
           () ->
               calls.call(
                   partition,
-                  Requests.confirmCopies(offset),
+                  new ConfirmCopies(offset).toRequest(),
                   it -> onCounted(it.getCopiesConfirmed())));
     }
   }

@@ -2,6 +2,7 @@ package dev.baton.core.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -293,9 +294,8 @@ class PlainBatchesTest {
   }
 
   private void awaitOldLeader() {
-    var question = Request.Barrier.newBuilder().setBehindWritesAt(1).setWriter(WRITER).build();
-    var barrier = Request.newBuilder().setBarrier(question).setWriter(WRITER).build();
-    fresh.calls.awaitFormerLeader(Samples.PARTITION, barrier, () -> released.add("batch"));
+    var question = new AwaitEarlierWrites(1, WRITER);
+    fresh.calls.awaitFormerLeader(Samples.PARTITION, question, () -> released.add("batch"));
   }
 
   private void confirm() {

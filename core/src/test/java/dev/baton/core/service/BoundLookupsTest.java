@@ -2,6 +2,7 @@ package dev.baton.core.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.BarrierRequest;
 import dev.baton.core.model.ConsumerStarts;
 import dev.baton.core.proto.ConsumerStart.Step;
 import dev.baton.core.proto.Reply;
@@ -69,6 +70,7 @@ final class BoundLookupsTest {
   private static Reply show(BoundLookups lookups, Step step, long sender) {
     var request =
         ConsumerStarts.barrier(ConsumerStarts.step(step, "app", sender).setAsksForOneBound(true));
-    return lookups.onAnswer(request.getBarrier(), Reply.newBuilder().setOffset(END).build(), 0);
+    return lookups.onAnswer(
+        BarrierRequest.of(request), Reply.newBuilder().setOffset(END).build(), 0);
   }
 }

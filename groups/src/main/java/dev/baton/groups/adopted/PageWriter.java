@@ -1,10 +1,10 @@
 package dev.baton.groups.adopted;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.BarrierRequest.PromiseCommit;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
-import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -70,7 +70,7 @@ public final class PageWriter {
         PartitionId partition = PartitionId.unpack(offset.getPartition());
         broker.call(
             partition,
-            Requests.promiseOf(commitOf(group, offset).setLeaderEpoch(-1).build()),
+            new PromiseCommit(commitOf(group, offset).setLeaderEpoch(-1).build()).toRequest(),
             gather.part(
                 Replies.then(
                     _ -> {}, it -> failures.add(ImportedCommits.unstored(partition, it)))));

@@ -1,9 +1,9 @@
 package dev.baton.groups.offsets;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.BarrierRequest.PromiseCommit;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
@@ -147,7 +147,7 @@ public final class TransactionalCommits {
     for (Asked asked : job.offsets()) {
       broker.call(
           asked.partition(),
-          Requests.promiseOf(commitOf(job, asked).build()),
+          new PromiseCommit(commitOf(job, asked).build()).toRequest(),
           gather.part(reply -> objections.add(reply.getStatus())));
     }
     gather.then(

@@ -1,5 +1,6 @@
 package dev.baton.kafka.admin;
 
+import dev.baton.core.model.BarrierRequest.AwaitTrimTurn;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -61,9 +62,7 @@ public final class DeletionTurn {
         (partition, offset) ->
             leaders.call(
                 partition,
-                Request.newBuilder()
-                    .setBarrier(Request.Barrier.newBuilder().setBeforeTrimTo(offset))
-                    .build(),
+                new AwaitTrimTurn(offset).toRequest(),
                 answers.part(reply -> verdicts.add(verdictOf(reply, offset)))));
     answers.then(
         () -> {

@@ -3,6 +3,7 @@ package dev.baton.kafka.admin;
 import static org.apache.kafka.common.internals.Topic.CLUSTER_METADATA_TOPIC_NAME;
 import static org.apache.kafka.common.internals.Topic.CLUSTER_METADATA_TOPIC_PARTITION;
 
+import dev.baton.core.model.BarrierRequest.DescribeQuorum;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -20,8 +21,7 @@ import org.apache.kafka.common.requests.DescribeQuorumRequest;
 
 /** DescribeQuorum. The catalog is the realm's metadata log, and its members are the voters. */
 public final class QuorumApi {
-  private static final Request QUESTION =
-      Request.newBuilder().setBarrier(Request.Barrier.newBuilder().setWithQuorum(true)).build();
+  private static final Request QUESTION = new DescribeQuorum().toRequest();
 
   private final Mirror mirror;
 

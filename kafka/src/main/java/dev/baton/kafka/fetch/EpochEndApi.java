@@ -2,12 +2,12 @@ package dev.baton.kafka.fetch;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.model.BarrierRequest.FindEpochEnd;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
@@ -86,7 +86,7 @@ public final class EpochEndApi {
     gather.partStarted();
     mirror.call(
         partition,
-        Request.newBuilder().setBarrier(Request.Barrier.newBuilder().setEndOfEpoch(epoch)).build(),
+        new FindEpochEnd(epoch).toRequest(),
         reply -> {
           Route route =
               Replies.isOk(reply) && !reply.getLedByKafka() ? mirror.route(partition) : null;

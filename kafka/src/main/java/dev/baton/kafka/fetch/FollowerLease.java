@@ -1,9 +1,9 @@
 package dev.baton.kafka.fetch;
 
+import dev.baton.core.model.BarrierRequest.RenewReadLease;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.StaleReads;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Request;
 import dev.baton.kafka.mirror.Mirror;
 import org.jspecify.annotations.Nullable;
 
@@ -84,9 +84,8 @@ final class FollowerLease {
       reachedLatest = false;
       bounds = null;
       askedAtMs = mirror.scheduler().nowMs();
-      var question = Request.Barrier.newBuilder().setReadReplica(mirror.self().getId());
-      mirror.call(
-          tail.partition, Request.newBuilder().setBarrier(question).build(), this::onAnswer);
+      var question = new RenewReadLease(mirror.self().getId());
+      mirror.call(tail.partition, question.toRequest(), this::onAnswer);
     }
     mirror
         .scheduler()

@@ -2,8 +2,8 @@ package dev.baton.kafka.metadata;
 
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Requests;
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.Request;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Leaders;
 import java.util.ArrayList;
@@ -28,9 +28,6 @@ final class NewLeads {
 
   /** The answers to the client's later requests wait too. */
   private static final long LONGEST_WAIT_MS = 700;
-
-  private static final Request BARRIER =
-      Request.newBuilder().setBarrier(Request.Barrier.getDefaultInstance()).build();
 
   /** Covers all the partitions that one request was the first to need. */
   private static final class Check {
@@ -116,7 +113,7 @@ final class NewLeads {
     for (PartitionId partition : partitions) {
       checks.put(partition, check);
       gather.partStarted();
-      mirror.call(partition, BARRIER, _ -> gather.partDone());
+      mirror.call(partition, Requests.BARRIER, _ -> gather.partDone());
     }
     gather.then(check::end);
     scheduler.after(

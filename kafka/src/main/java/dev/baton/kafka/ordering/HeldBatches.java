@@ -1,8 +1,8 @@
 package dev.baton.kafka.ordering;
 
+import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Request;
 import dev.baton.kafka.wire.Client;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,10 +34,10 @@ final class HeldBatches {
       this.request = request;
     }
 
-    private boolean precedes(Request.Barrier asker) {
-      return (request.isPresent() && asker.hasWriterRequest())
-          ? request.getAsInt() - asker.getWriterRequest() < 0
-          : (!asker.hasWriterEpoch() || epoch < asker.getWriterEpoch());
+    private boolean precedes(AwaitEarlierWrites asker) {
+      return (request.isPresent() && asker.request().isPresent())
+          ? request.getAsInt() - asker.request().getAsInt() < 0
+          : (asker.epoch().isEmpty() || epoch < asker.epoch().getAsInt());
     }
   }
 
@@ -81,11 +81,11 @@ final class HeldBatches {
   }
 
   /** Runs {@code done} once the writer's earlier batches have been passed on. */
-  void afterEarlier(PartitionId partition, Request.Barrier asker, Runnable done) {
+  void afterEarlier(PartitionId partition, AwaitEarlierWrites asker, Runnable done) {
     var gather = new Gather();
     for (var line : lines.getOrDefault(partition, Map.of()).entrySet()) {
       for (Hold hold : line.getValue()) {
-        if (hold.precedes(asker) && UnreadWrites.writerOf(line.getKey()) == asker.getWriter()) {
+        if (hold.precedes(asker) && UnreadWrites.writerOf(line.getKey()) == asker.writer()) {
           gather.partStarted();
           hold.actions.add(gather::partDone);
         }

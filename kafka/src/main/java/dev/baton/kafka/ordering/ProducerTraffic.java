@@ -1,5 +1,7 @@
 package dev.baton.kafka.ordering;
 
+import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
+import dev.baton.core.model.BarrierRequest.ExpectRetry;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
@@ -144,11 +146,8 @@ public final class ProducerTraffic {
   /** Tells the leader the place of a batch that has crossed a close, and so will come again. */
   public void noteCrossed(Client client, PartitionId partition, Records batch) {
     if (!batch.hasProducerId()) {
-      var notice =
-          Request.Barrier.newBuilder()
-              .setWriter(UnreadWrites.writerOf(client))
-              .setCrossedBatch(batch.getChecksum());
-      mirror.call(partition, Request.newBuilder().setBarrier(notice).build(), _ -> {});
+      var notice = new ExpectRetry(UnreadWrites.writerOf(client), batch.getChecksum());
+      mirror.call(partition, notice.toRequest(), _ -> {});
     }
   }
 
@@ -169,7 +168,7 @@ public final class ProducerTraffic {
   }
 
   /** Runs {@code done} once no batch waits here that the asker's must follow. */
-  void afterHeld(PartitionId partition, Request.Barrier question, Runnable done) {
+  void afterHeld(PartitionId partition, AwaitEarlierWrites question, Runnable done) {
     held.afterEarlier(partition, question, done);
   }
 
@@ -228,15 +227,14 @@ public final class ProducerTraffic {
     }
     var gather = new Gather();
     for (int node : nodes) {
-      var barrier =
-          Request.Barrier.newBuilder()
-              .setBehindWritesAt(node)
-              .setWriter(UnreadWrites.writerOf(client))
-              .setKnownForLong(knownForLong)
-              .setWriterEpoch(admission.epoch());
-      admission.request().ifPresent(barrier::setWriterRequest);
-      Request question = Request.newBuilder().setBarrier(barrier).build();
-      mirror.call(partition, signed(client, question), gather.part(_ -> {}));
+      var question =
+          new AwaitEarlierWrites(
+              node,
+              UnreadWrites.writerOf(client),
+              OptionalInt.of(admission.epoch()),
+              admission.request(),
+              knownForLong);
+      mirror.call(partition, signed(client, question.toRequest()), gather.part(_ -> {}));
     }
     gather.then(
         () -> {

@@ -3,9 +3,9 @@ package dev.baton.kafka.ordering;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.baton.core.call.UnsequencedWrites;
+import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
@@ -118,7 +118,7 @@ public final class UnreadWrites {
   }
 
   /** {@code done} runs on the protocol loop, behind those batches. */
-  public void await(PartitionId partition, Request.Barrier question, Runnable done) {
+  public void await(PartitionId partition, AwaitEarlierWrites question, Runnable done) {
     if (asked.isEmpty()) {
       scheduler.after(TURN_MS, this::startRound);
     }
@@ -126,9 +126,9 @@ public final class UnreadWrites {
     asked
         .computeIfAbsent(
             new Asker(
-                question.getWriter(),
+                question.writer(),
                 partition.topic(),
-                question.getKnownForLong(),
+                question.knownForLong(),
                 traffic.hasLeftLongAgo(partition)),
             _ -> new ArrayList<>())
         .add(() -> traffic.afterHeld(partition, question, confirm));

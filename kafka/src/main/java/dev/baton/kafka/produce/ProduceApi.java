@@ -1,5 +1,6 @@
 package dev.baton.kafka.produce;
 
+import dev.baton.core.model.BarrierRequest.ConfirmCopies;
 import dev.baton.core.model.LentEpochs;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -509,7 +510,7 @@ public final class ProduceApi {
       } else {
         mirror.call(
             partition,
-            Requests.confirmCopies(found.getOffset()),
+            new ConfirmCopies(found.getOffset()).toRequest(),
             counted -> done.accept(Replies.isOk(counted) ? found : counted));
       }
     }

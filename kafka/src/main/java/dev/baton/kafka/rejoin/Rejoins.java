@@ -1,8 +1,8 @@
 package dev.baton.kafka.rejoin;
 
+import dev.baton.core.model.BarrierRequest.NoticeOfRejoin;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Request;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
@@ -116,13 +116,8 @@ public final class Rejoins {
     mirror.ask((_, _) -> pauses.begin(name), _ -> {});
     for (int node : metadataCache.serving().keySet()) {
       if (node != mirror.self().getId()) {
-        var notice =
-            Request.Barrier.newBuilder()
-                .setBehindWritesAt(node)
-                .setConsumer(name)
-                .setWillRejoin(true);
-        mirror.call(
-            partition, Request.newBuilder().setBarrier(notice).build(), gather.part(_ -> {}));
+        var notice = new NoticeOfRejoin(node, name, /* willRejoin= */ true);
+        mirror.call(partition, notice.toRequest(), gather.part(_ -> {}));
       }
     }
     gather.then(() -> mirror.scheduler().after(HANDLING_MS, step));

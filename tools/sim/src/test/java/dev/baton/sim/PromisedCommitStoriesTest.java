@@ -2,6 +2,7 @@ package dev.baton.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.BarrierRequest.PromiseCommit;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
@@ -21,7 +22,7 @@ class PromisedCommitStoriesTest extends Stories {
     List<Commit> promised =
         IntStream.range(0, 1_000)
             .mapToObj(group -> commit("group" + group))
-            .takeWhile(it -> ask(Requests.promiseOf(it)) == Status.OK)
+            .takeWhile(it -> ask(new PromiseCommit(it).toRequest()) == Status.OK)
             .toList();
 
     assertThat(promised).as("2 MiB of them").hasSizeBetween(450, 550);

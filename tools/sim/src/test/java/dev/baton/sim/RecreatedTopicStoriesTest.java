@@ -2,6 +2,7 @@ package dev.baton.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.BarrierRequest.PromiseCommit;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -53,7 +54,7 @@ class RecreatedTopicStoriesTest extends Stories {
     replaceTopicBy("orders");
     Commit.Builder position = position(MEMBER, oldEpoch);
 
-    assertThat(callLeader(Requests.promiseOf(position.build())).getStatus())
+    assertThat(callLeader(new PromiseCommit(position.build()).toRequest()).getStatus())
         .isEqualTo(Status.REFUSED);
     assertThat(store(position.setDecided(true))).isEqualTo(Status.OK);
   }
