@@ -211,7 +211,7 @@ class OperatingTest {
     node.takesCensus = false;
     List<String> asked = node.on(AdminRoute.RETIRE, Answer.DONE);
 
-    run("retire", "old").assertFailsWith("first upgrade to a build of feature level 5");
+    run("retire", "old").assertFailsWith("first upgrade to a build of feature level 10");
 
     assertThat(asked).isEmpty();
   }
@@ -224,7 +224,7 @@ class OperatingTest {
         Stream.of("upgrade", "run", "--cluster", "old", "--admin", node.address(), "--secret-file");
 
     Invocation.of(join(options, dir + "/secret", "--", "true"))
-        .assertFailsWith("baton upgrade raise-level 5");
+        .assertFailsWith("baton upgrade raise-level 10");
 
     assertThat(starts).isEmpty();
   }

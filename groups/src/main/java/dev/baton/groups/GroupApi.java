@@ -108,7 +108,7 @@ public final class GroupApi {
     return SUPPORTED;
   }
 
-  /** What is also supported from feature level 8. InitProducerId must have a transactional id. */
+  /** What a transaction's coordinator takes. InitProducerId must have a transactional id. */
   public static Map<ApiKeys, Versions> transactionApis() {
     return TRANSACTION_APIS;
   }

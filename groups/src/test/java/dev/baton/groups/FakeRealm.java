@@ -1,7 +1,6 @@
 package dev.baton.groups;
 
 import dev.baton.core.model.BarrierRequest;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AdoptedKafka;
@@ -53,16 +52,6 @@ final class FakeRealm {
   private final Map<PartitionId, BoundLookups> lookups = new HashMap<>();
   private int nextTopic = PartitionId.FIRST_USER_TOPIC;
 
-  private final int featureLevel;
-
-  FakeRealm() {
-    this(FeatureLevel.FENCES);
-  }
-
-  FakeRealm(int featureLevel) {
-    this.featureLevel = featureLevel;
-  }
-
   /** Creates the topic, or grows it. */
   Topic topic(String name, int partitionCount) {
     Topic old = topics.get(name);
@@ -92,7 +81,7 @@ final class FakeRealm {
   }
 
   FakeShard shard(PartitionId id) {
-    return shards.computeIfAbsent(id, _ -> new FakeShard(id.index(), one, featureLevel));
+    return shards.computeIfAbsent(id, _ -> new FakeShard(id.index(), one));
   }
 
   Reply apply(PartitionId partition, Request request) {

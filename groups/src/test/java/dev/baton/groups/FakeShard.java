@@ -25,13 +25,13 @@ final class FakeShard {
   private Term current;
   private int epoch;
   int appends;
-  int featureLevel;
+
   long heapLimitBytes = Long.MAX_VALUE;
   long rowLimitBytes = Long.MAX_VALUE;
 
-  FakeShard(int index, FakeNode leader, int featureLevel) {
+  FakeShard(int index, FakeNode leader) {
     this.index = index;
-    this.featureLevel = featureLevel;
+
     elect(leader);
   }
 
@@ -91,11 +91,6 @@ final class FakeShard {
     @Override
     public int epoch() {
       return termEpoch;
-    }
-
-    @Override
-    public int featureLevel() {
-      return featureLevel;
     }
 
     @Override

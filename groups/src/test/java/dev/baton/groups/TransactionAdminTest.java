@@ -2,7 +2,6 @@ package dev.baton.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.TransactionRows;
 import dev.baton.core.proto.Transaction;
 import dev.baton.groups.request.TransactionCalls;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
@@ -129,15 +127,6 @@ class TransactionAdminTest extends TransactionFixture {
 
     assertThat(abortAsOperator(meant)).isEqualTo(Errors.INVALID_TXN_STATE);
     succeeds(producer.commit());
-  }
-
-  @Test
-  void nothingIsLoggedBelowTheFeatureLevel() {
-    int before = shard.appends;
-    shard.featureLevel = FeatureLevel.TRANSACTIONS - 1;
-    assertThat(new TransactionalProducer(client, true).init().exception())
-        .isInstanceOf(RetriableException.class);
-    assertThat(shard.appends).isEqualTo(before);
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.baton.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -16,7 +15,7 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** A realm that has transactions. Node 1 coordinates everything at first. */
 abstract class TransactionFixture {
-  final FakeRealm realm = new FakeRealm(FeatureLevel.TRANSACTIONS);
+  final FakeRealm realm = new FakeRealm();
   final Topic orders = realm.topic(Connection.TOPIC, 2);
   final FakeShard shard = realm.shardOf(TransactionalProducer.ID);
   final Connection client = new Connection(realm.one);

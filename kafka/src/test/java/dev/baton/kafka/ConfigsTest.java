@@ -10,7 +10,6 @@ import static org.apache.kafka.clients.admin.AlterConfigOp.OpType.SUBTRACT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.baton.core.model.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -144,24 +143,6 @@ class ConfigsTest extends OnFakeRealm {
 
     assertThatThrownBy(() -> alter(ORDERS, SET, "min.compaction.lag.ms", "11"))
         .hasCauseInstanceOf(InvalidConfigurationException.class);
-  }
-
-  @Test
-  void whatAnEarlierBuildWouldIgnoreWaitsForTheFeatureLevel() {
-    realm.run(
-        () -> {
-          realm.featureLevel = FeatureLevel.PROOFS;
-          realm.catalogVersion++;
-        });
-
-    assertThatThrownBy(() -> alter(ORDERS, SET, "max.message.bytes", "16777217"))
-        .hasMessageContaining("feature level 7");
-    assertThatThrownBy(() -> alter(REALM, SET, "log.retention.ms", "-1"))
-        .hasMessageContaining("feature level 7");
-    assertThatThrownBy(() -> alter(ORDERS, SET, "message.timestamp.type", "LogAppendTime"))
-        .hasMessageContaining("feature level 7");
-    assertThatThrownBy(() -> alter(ORDERS, SET, "cleanup.policy", "compact"))
-        .hasMessageContaining("feature level 7");
   }
 
   private void alter(

@@ -13,10 +13,8 @@ import static dev.baton.kafka.Samples.produce;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Status;
-import dev.baton.kafka.routing.Leaders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -325,27 +323,6 @@ class LibrariesTest extends OnFakeRealm {
       assertThat(write(direct, 0, inSecondEpoch(2)).errorCode())
           .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
       assertThat(realm.get(() -> realm.fresh.lastRequest.getForGap())).isTrue();
-    }
-  }
-
-  /** It would renumber the batch, and the old leader's copy could then be stored too. */
-  @Test
-  void butNotThenBelowLevel6WhereNothingBarsIt() throws IOException {
-    realm.stopClock();
-    realm.run(
-        () -> {
-          realm.featureLevel = FeatureLevel.CLUSTER_LEASES;
-          realm.catalogVersion++;
-        });
-    realm.move(TOPIC, 0);
-    try (var direct = new RawClient(realm.fresh)) {
-      direct.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
-
-      assertThat(write(direct, 0, inSecondEpoch(2)).errorCode())
-          .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
-      realm.skipMs(Leaders.NEWCOMERS_MS);
-      assertThat(write(direct, 0, inSecondEpoch(2)).errorCode())
-          .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
     }
   }
 

@@ -14,7 +14,6 @@ import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Records;
@@ -35,10 +34,6 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -526,27 +521,6 @@ class ProduceTest extends OnFakeRealm {
     assertThat(Errors.forCode(answer.errorCode())).as(fault).isEqualTo(error);
     assertThat(answer.errorMessage()).isNotBlank();
     assertThat(write(client, 0, batch(1)).baseOffset()).isZero();
-  }
-
-  @Test
-  void refusesTransactionsBelowTheirLevel() throws IOException {
-    realm.lowerLevelTo(FeatureLevel.TRANSACTIONS - 1);
-    var find = new FindCoordinatorRequestData().setKeyType((byte) 1).setKey("t");
-    var found = client.call(find, 2, FindCoordinatorResponseData.class);
-    assertThat(found.errorCode()).isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
-    assertThat(found.errorMessage()).startsWith("Baton does not support transactions");
-    var batch =
-        MemoryRecords.withTransactionalRecords(
-            Compression.NONE, 7, (short) 0, 0, new SimpleRecord(new byte[1]));
-    var written =
-        client.call(
-            Samples.produce(0, batch).setTransactionalId("t"), 11, ProduceResponseData.class);
-    assertThat(written.responses().iterator().next().partitionResponses().getFirst().errorCode())
-        .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
-    var init = new InitProducerIdRequestData().setTransactionalId("t");
-
-    assertThat(client.call(init, 4, InitProducerIdResponseData.class).errorCode())
-        .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.baton.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.baton.core.model.FeatureLevel;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -117,11 +116,10 @@ class QuotasTest extends OnFakeRealm {
   }
 
   @Test
-  void nothingIsStoredByATrialOrBelowTheFeatureLevel() throws Exception {
+  void nothingIsStoredByATrial() throws Exception {
     var trial = new AlterClientQuotasOptions().validateOnly(true);
     admin.alterClientQuotas(List.of(change(ANN, RATE, 1.0)), trial).all().get();
-    realm.lowerLevelTo(FeatureLevel.QUOTAS - 1);
-    assertThatThrownBy(() -> alter(change(ANN, RATE, 1.0))).hasMessageContaining("feature level 9");
+
     assertThat(find(ClientQuotaFilter.all())).isEmpty();
   }
 }

@@ -5,7 +5,6 @@ import static dev.baton.kafka.Samples.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -170,14 +169,5 @@ class StockClientsTest {
   private static long deleteBefore(Admin admin, long offset) throws Exception {
     var result = admin.deleteRecords(Map.of(FIRST, RecordsToDelete.beforeOffset(offset)));
     return result.lowWatermarks().get(FIRST).get().lowWatermark();
-  }
-
-  @Test
-  void aTransactionalProducerIsToldThatTheLevelIsTooLow() {
-    realm.lowerLevelTo(FeatureLevel.TRANSACTIONS - 1);
-    try (var producer = producer(Map.of("transactional.id", "billing"))) {
-      assertThatThrownBy(producer::initTransactions)
-          .hasMessageContaining("Baton does not support transactions");
-    }
   }
 }

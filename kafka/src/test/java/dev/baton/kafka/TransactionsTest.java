@@ -7,7 +7,6 @@ import static dev.baton.kafka.Samples.records;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Stability;
 import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.Status;
@@ -45,11 +44,8 @@ class TransactionsTest extends OnFakeRealm {
   private static final String ID = "ledger";
 
   @Test
-  void offersTheSecondVersionOnlyFromItsLevel() throws IOException {
+  void offersTheSecondVersion() throws IOException {
     assertThat(features().find("transaction.version").maxVersionLevel()).isEqualTo((short) 2);
-    realm.lowerLevelTo(FeatureLevel.TRANSACTIONS - 1);
-
-    assertThat(features().find("transaction.version")).isNull();
   }
 
   @Test

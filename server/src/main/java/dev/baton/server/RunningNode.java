@@ -276,7 +276,8 @@ final class RunningNode implements AutoCloseable {
             monitor,
             users,
             () -> whyNotServing(node),
-            node::whyNotCaughtUp);
+            node::whyNotCaughtUp,
+            node::whyBelowOldestLevel);
     var gate = new AdminGate(security::holderOf, api, loop, node.audit());
     var admin = new AdminListener(adminLoop.next(), security.on(Port.ADMIN), gate, loop::lostMs);
     InetSocketAddress adminAddress = config.admin().listen();

@@ -42,6 +42,16 @@ class AdminHttpTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"READY", "PAUSE_MOVE", "RESUME_MOVE", "CANCEL_MOVE"})
+  void belowTheOldestLevelChangesWaitAndNameTheRemedy(AdminRoute route) throws IOException {
+    node.whyBelowOldestLevel = Optional.of("start node 3");
+
+    assertThat(send(route.method + " " + route.path, AUTHORIZED, ""))
+        .startsWith("HTTP/1.1 503")
+        .contains("start node 3");
+  }
+
+  @ParameterizedTest
   @EnumSource(names = "HEALTH|READY|METRICS|PAGE.*", mode = EnumSource.Mode.MATCH_NONE)
   void allElseNeedsTheSecret(AdminRoute route) throws IOException {
     for (String header : List.of(ANONYMOUS, "Authorization: Bearer", AUTHORIZED + "x")) {

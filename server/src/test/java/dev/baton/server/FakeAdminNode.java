@@ -54,6 +54,7 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   volatile Optional<MoveStatus> move = Optional.empty();
   volatile Optional<String> whyNotReady = Optional.empty();
   volatile Optional<String> whyNotCaughtUp = Optional.empty();
+  volatile Optional<String> whyBelowOldestLevel = Optional.empty();
 
   private final EventLoopGroup loop = Sockets.newLoops("fake-node", 1);
 
@@ -66,7 +67,8 @@ final class FakeAdminNode implements Operator, AutoCloseable {
             new FakeMetricsSource().monitor(loop),
             new Users(null, false),
             () -> whyNotReady,
-            () -> whyNotCaughtUp);
+            () -> whyNotCaughtUp,
+            () -> whyBelowOldestLevel);
     var gate = new AdminGate(secret -> Optional.ofNullable(CALLERS.get(secret)), api, loop, audit);
     var listener = new AdminListener(loop.next(), Encryption.NONE, gate, () -> 0);
     port = Loopback.portOf(listener.bind(Loopback.ANY_PORT, Throwable::printStackTrace));

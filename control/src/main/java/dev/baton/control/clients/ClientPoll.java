@@ -5,7 +5,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.core.api.ClientStatus;
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.port.Slices;
@@ -124,7 +123,8 @@ final class ClientPoll {
         long end = finding.getClients().getUntil();
         until = end == 0 ? until : Math.min(until, end);
       } else {
-        (listsClients(node) ? late : absent).add(node);
+        // A node that is up finds nothing only if its link was reset meanwhile.
+        (host.directory().isUp(node) ? late : absent).add(node);
       }
       endIfComplete();
     }
@@ -134,14 +134,6 @@ final class ClientPoll {
         timeout.cancel();
         end();
       }
-    }
-
-    /** Such a node finds nothing only if its link was reset meanwhile. */
-    private boolean listsClients(int node) {
-      NodeInfo info = host.directory().info(node);
-      return info != null
-          && host.directory().isUp(node)
-          && info.getMaxFeatureLevel() >= FeatureLevel.COMPACTION;
     }
 
     private void end() {

@@ -194,6 +194,7 @@ public final class Controller {
     Replica control = replicas.get(PartitionId.control(host.cluster()));
     return control != null
         && control.leadership() != null
+        && host.directory().hasOldestLevel()
         && host.directory().nodeState().getStage() != NodeState.Stage.RETIRED;
   }
 

@@ -10,7 +10,6 @@ import dev.baton.core.api.Sender;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Slices;
@@ -191,9 +190,7 @@ public final class TopicAdmin implements Broker.Topics {
    * A retired Kafka gives them leader epochs too, and clients ignore Baton's if those are lower.
    */
   private List<Leg> aboveKafka(Topic topic, List<Leg> legs) {
-    return copiesKafka
-            || topic.getKafkaId().isEmpty()
-            || catalog.featureLevel() < FeatureLevel.FIRST_EPOCHS
+    return copiesKafka || topic.getKafkaId().isEmpty()
         ? legs
         : legs.stream()
             .map(leg -> leg.toBuilder().setFirstEpoch(Adoptions.EPOCH_LEAP).build())

@@ -8,7 +8,6 @@ import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.Adoptions;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
@@ -167,9 +166,7 @@ public final class ClusterBootstrap {
       replicas.create(
           ledFromHere(PartitionId.CATALOG)
               .setCatalog(
-                  (commonLevel() >= FeatureLevel.TOPIC_CONFIGS
-                          ? terms.toBuilder()
-                          : CatalogState.newBuilder())
+                  terms.toBuilder()
                       .setRealmId(host.random().nextLong(2, Long.MAX_VALUE))
                       .setNextTopic(PartitionId.FIRST_USER_TOPIC)
                       .addTopics(groups)

@@ -47,7 +47,9 @@ public final class FeatureGate {
     if (realm == 0 || realm == sender.getRealmId()) {
       require(sender.getFeatureLevel());
       if (envelope.hasHello() && isTooOld(envelope.getHello())) {
-        refuseToJoin(envelope.getHello());
+        if (sender.getStage() != NodeState.Stage.RETIRED) {
+          refuseToJoin(envelope.getHello());
+        }
         return false;
       }
     }
@@ -60,7 +62,8 @@ public final class FeatureGate {
 
   /**
    * Of two builds that cannot run together, the node that is starting gives way. One that has been
-   * admitted only ignores the other, so that an old node started by mistake stops nobody.
+   * admitted only ignores the other, so that an old node started by mistake stops nobody. Nor does
+   * a signpost, which keeps nothing.
    */
   private void refuseToJoin(NodeInfo peer) {
     NodeState own = host.directory().nodeState();

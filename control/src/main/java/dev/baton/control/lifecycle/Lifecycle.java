@@ -39,10 +39,11 @@ import java.util.function.Consumer;
  * any       --its catalog retires its cluster, or removes it-->      RETIRED
  * running   --a node with a past that this one lacks runs too-->     RETIRED
  * </pre>
+ *
+ * <p>It stays admitted until the realm has the {@link OldestLevel}, and raises it to that.
  */
 public final class Lifecycle {
   private static final long RETRY_MS = 100;
-  private static final long RAISE_RETRY_MS = 5_000;
 
   /**
    * After this long, a node whose catalog is in a cluster out of reach serves from its own copy.
@@ -58,7 +59,7 @@ public final class Lifecycle {
   private final CatalogChangeLogger changeLogger;
   private Map<Integer, Duty> duties = Map.of();
   private boolean registering;
-  private boolean raising;
+  private String lastWarning = "";
   private long registrationsSeen;
 
   public Lifecycle(
@@ -78,6 +79,15 @@ public final class Lifecycle {
       return false;
     }
     return !refuseIfUnfit();
+  }
+
+  /** Empty too for a node that has no copy of the catalog, or no longer follows it. */
+  public Optional<String> whyBelowOldestLevel() {
+    return host.directory().hasOldestLevel()
+            || catalog.realmId() == 0
+            || stage() == NodeState.Stage.RETIRED
+        ? Optional.empty()
+        : Optional.of(OldestLevel.whyAwaited(catalog.content().maintenance()));
   }
 
   public OptionalLong nextProducerId() {
@@ -118,7 +128,6 @@ public final class Lifecycle {
       host.directory().noteEnlisted();
     }
     changeLogger.onChanged(catalog.content());
-    raiseToOldestLevel();
     for (Cluster cluster : catalog.content().clusters()) {
       if (cluster.getRetired()) {
         host.directory().markRetired(cluster.getName());
@@ -193,13 +202,15 @@ public final class Lifecycle {
           long routesDueInMs = host.routes().retellingMs() - waitedMs;
           if (reply.getStatus() == Status.REFUSED) {
             host.observer().refused(reply.getReason());
+          } else if (!host.directory().hasOldestLevel()) {
+            warnOfLevel(waitedMs);
+            raiseLevel(() -> host.scheduler().after(RETRY_MS, () -> checkCatalog(admittedAtMs)));
           } else if (routesDueInMs > 0) {
             host.scheduler().after(routesDueInMs, () -> checkCatalog(admittedAtMs));
           } else if (Replies.isOk(reply) || (waitedMs > CATALOG_PATIENCE_MS && mayUseOwnCopy())) {
             enter(NodeState.Stage.SERVING);
             onServing.run();
             enlistIfNeeded();
-            raiseToOldestLevel();
           } else {
             host.scheduler().after(RETRY_MS, () -> checkCatalog(admittedAtMs));
           }
@@ -227,28 +238,25 @@ public final class Lifecycle {
     }
   }
 
-  /** Disks of an earlier release come here once every node has been started with a later build. */
-  private void raiseToOldestLevel() {
-    MaintenanceTable table = catalog.content().maintenance();
-    if (raising
-        || stage() != NodeState.Stage.SERVING
-        || table.featureLevel() >= FeatureLevel.OLDEST
-        || table.activeNodes().stream()
-            .anyMatch(it -> it.getMaxFeatureLevel() < FeatureLevel.OLDEST)) {
+  /** The fold decides. Asking the copy first only keeps refused raises out of the log. */
+  private void raiseLevel(Runnable next) {
+    if (catalog.realmId() == 0
+        || OldestLevel.obstacle(catalog.content().maintenance()).isPresent()) {
+      next.run();
       return;
     }
-    raising = true;
     var raise = MaintenanceChange.newBuilder().setRaiseLevel(FeatureLevel.OLDEST);
-    catalog.change(
-        CatalogChange.newBuilder().setMaintenance(raise),
-        _ ->
-            host.scheduler()
-                .after(
-                    RAISE_RETRY_MS,
-                    () -> {
-                      raising = false;
-                      raiseToOldestLevel();
-                    }));
+    catalog.change(CatalogChange.newBuilder().setMaintenance(raise), _ -> next.run());
+  }
+
+  private void warnOfLevel(long waitedMs) {
+    whyBelowOldestLevel()
+        .filter(reason -> waitedMs > CATALOG_PATIENCE_MS && !reason.equals(lastWarning))
+        .ifPresent(
+            reason -> {
+              lastWarning = reason;
+              host.observer().warn("this node serves no client: " + reason);
+            });
   }
 
   private boolean mayUseOwnCopy() {

@@ -14,7 +14,6 @@ import dev.baton.core.api.Sender;
 import dev.baton.core.api.UpgradeStatus;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Slices;
@@ -157,7 +156,12 @@ public final class NodeMaintenance implements Maintenance {
 
   @Override
   public void cancelUpgrade(Consumer<Reply> done) {
-    informed(done, () -> upgrades.cancel(done));
+    if (host.directory().hasOldestLevel()) {
+      informed(done, () -> upgrades.cancel(done));
+    } else {
+      // No node of this build serves until the level has risen, and that waits for this.
+      catalog.confirm(Replies.then(_ -> upgrades.cancel(done), done));
+    }
   }
 
   @Override
@@ -297,10 +301,6 @@ public final class NodeMaintenance implements Maintenance {
   private void markAsLeaving(List<Integer> nodes, Consumer<Reply> done) {
     MaintenanceChange.Builder change = assign(nodes, Duty.LEAVING);
     CatalogContent content = catalog.content();
-    if (content.maintenance().featureLevel() < FeatureLevel.CLUSTER_LEASES) {
-      write(change, done);
-      return;
-    }
     long version = content.version();
     var scope = new MoveScope(content.move());
     var widest = new TreeMap<String, Integer>();

@@ -2,7 +2,6 @@ package dev.baton.control.move;
 
 import dev.baton.control.placement.HealthGate.Closure;
 import dev.baton.core.model.BatchLimit;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.Sizes;
 import dev.baton.core.peer.NodeDirectory;
@@ -48,21 +47,18 @@ public final class TargetHeap {
             .count();
   }
 
-  /** False if either cluster is silent, or runs a build that does not count its heap. */
+  /** False if either cluster is silent. */
   public boolean isKnown() {
     return !sources.isEmpty() && targets.stream().anyMatch(this::hasCounted);
   }
 
-  /** Whether no member has weighed the partition yet, though one is in reach whose build does. */
+  /** Whether no member has weighed the partition yet, though one is in reach. */
   static boolean awaitsCount(
       NodeDirectory directory, Move move, Map<Integer, NodeCount> counts, Route route) {
     List<Integer> members = Routes.nodes(route.getLeg());
     return route.getLeg().getCluster().equals(move.getFrom())
         && members.stream().noneMatch(counts::containsKey)
-        && members.stream()
-            .filter(directory::isUp)
-            .map(directory::info)
-            .anyMatch(it -> it != null && it.getMaxFeatureLevel() >= FeatureLevel.ADOPTION);
+        && members.stream().anyMatch(directory::isUp);
   }
 
   public Optional<Closure> shortage() {

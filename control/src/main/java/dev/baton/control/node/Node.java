@@ -459,6 +459,11 @@ public final class Node {
     return restartWatch.obstacle();
   }
 
+  /** What the realm waits for, while its feature level is too low for this build to serve. */
+  public Optional<String> whyBelowOldestLevel() {
+    return lifecycle.whyBelowOldestLevel();
+  }
+
   public MetricsSource metricsSource() {
     return new NodeMetrics(host, catalog, inquiries, usage);
   }
@@ -530,6 +535,7 @@ public final class Node {
         firstLegs.onCatalogChanged(catalog.content());
         services.onCatalogChanged();
         lifecycle.onCatalogChanged();
+        services.onLevelChanged();
         folder.enterFeatureLevel(catalog.content().maintenance().featureLevel());
         drainer.reconsider();
         counter.onCatalogChanged();

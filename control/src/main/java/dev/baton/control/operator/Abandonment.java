@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.baton.control.lifecycle.OldestLevel;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.Inventory;
@@ -63,7 +64,7 @@ final class Abandonment {
   private final List<String> heirs;
   private final List<Losses.Loss> losses = new ArrayList<>();
   private final OperatorsWord word;
-  private boolean mayRaiseLevel;
+
   private String heir = "";
 
   /** The round ends with its orders, as the next one would void them. */
@@ -174,6 +175,12 @@ final class Abandonment {
   }
 
   private void abortUndecided(Inventory inventory, Consumer<Boolean> done) {
+    if (!host.directory().hasOldestLevel()) {
+      // No coordinator runs yet. The level rises once there is a catalog, and the lost have
+      // retired.
+      done.accept(false);
+      return;
+    }
     List<Survey.Item> items = acts ? Survey.of(catalog.content(), inventory.routes()) : List.of();
     List<PartitionId> stranded =
         items.stream().filter(it -> isStranded(it, inventory)).map(Survey.Item::id).toList();
@@ -203,18 +210,15 @@ final class Abandonment {
     boolean retired = catalog.content().isRetired(lost);
     heir = heir(heirs, catalog.content().home(), items);
     Move move = catalog.content().move();
-    boolean keepsMove = !retired && wouldEnd(move, heirs, items);
+    boolean keepsMove = !retired && !holdsLevelBack() && wouldEnd(move, heirs, items);
     if (inventory.agreedClockMs().isEmpty()
         && items.stream().anyMatch(it -> isStranded(it, inventory))) {
       failed.accept(HoldingsPoll.noAgreedClock());
       return;
     }
-    boolean raisesLevel = false;
     for (Survey.Item item : items) {
-      int noted = losses.size();
-      // Gaps need feature level 4, and nothing can raise that without the internal partitions.
-      boolean waits = !hasLevel() && item.id().isData();
-      boolean now = acts && !waits && (aborted || item.id().equals(PartitionId.CATALOG));
+
+      boolean now = acts && (aborted || item.id().equals(PartitionId.CATALOG));
       List<Copy> held = bestFirst(item, inventory);
       Optional<Route> lostRoute = Stranding.lostRoute(lost, item.route(), held);
       boolean stranded = lostRoute.isPresent();
@@ -234,22 +238,14 @@ final class Abandonment {
             incomplete.flatMap(it -> it.only(records -> !records.isScheduled())).isPresent());
       }
       incomplete.ifPresent(history -> writeOff(history, now));
-      raisesLevel |= waits && losses.size() > noted;
     }
-    if (acts && raisesLevel) {
-      if (retired && catalog.content().maintenance().isUpgrading()) {
-        failed.accept(
-            Replies.refused("the feature level must be raised: run 'baton upgrade cancel' first"));
-        return;
-      }
-      if (keepsMove && holdsLevelBack()) {
-        failed.accept(
-            Replies.refused(
-                "a gap needs feature level 4, for which %s must retire: finish or cancel the move first"
-                    .formatted(lost)));
-        return;
-      }
-      round.raiseLevelForGaps(_ -> {});
+    boolean hasLevel = host.directory().hasOldestLevel();
+    if (acts
+        && !hasLevel
+        && (retired || keepsMove)
+        && catalog.content().maintenance().isUpgrading()) {
+      failed.accept(Replies.refused(OldestLevel.whyAwaited(catalog.content().maintenance())));
+      return;
     }
     if (keepsMove && losses.isEmpty() && !canRetireAsItIs(items)) {
       failed.accept(
@@ -281,10 +277,9 @@ final class Abandonment {
     if (!retired && nodesOf(lost).noneMatch(inventory::wasHeardServing)) {
       noteWhatMayBeForgotten();
     }
-    mayRaiseLevel |= raisesLevel;
+
     boolean abandoned = retired && losses.isEmpty() && unrecorded.isEmpty();
-    orders.then(
-        () -> done.accept(new Losses(lost, abandoned, mayRaiseLevel, losses, word.needed())));
+    orders.then(() -> done.accept(new Losses(lost, abandoned, !hasLevel, losses, word.needed())));
   }
 
   /**
@@ -356,14 +351,14 @@ final class Abandonment {
         && Stranding.lostRoute(lost, item.route(), bestFirst(item, inventory)).isPresent();
   }
 
-  private boolean hasLevel() {
-    return catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES;
-  }
-
-  /** Nodes that were lost before their upgrade never enlist again, and count until they retire. */
+  /**
+   * Nodes that were lost before their upgrade never enlist again, and count until they retire. No
+   * move could end meanwhile.
+   */
   private boolean holdsLevelBack() {
-    return host.directory().keepersOf(lost).stream()
-        .anyMatch(node -> node.getMaxFeatureLevel() < FeatureLevel.FENCES);
+    return !host.directory().hasOldestLevel()
+        && catalog.content().maintenance().activeNodesOf(lost).stream()
+            .anyMatch(node -> node.getMaxFeatureLevel() < FeatureLevel.OLDEST);
   }
 
   private void salvage(StrandedPartition partition, boolean now, boolean lacksEarlier) {
@@ -396,7 +391,7 @@ final class Abandonment {
     if (gone.stream().anyMatch(LostRecords::isScheduled)) {
       note(item, Kind.HISTORY, "loses some of its pending scheduled messages");
     }
-    mayRaiseLevel |= WriteOffs.mayRaiseLevel(item, catalog);
+
     if (now && history.certain()) {
       round.writeOff(
           history, orders.part(outcome -> noteWriteOff(item, outcome, history.needsSearch())));

@@ -16,7 +16,6 @@ import dev.baton.core.api.RealmStatus;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Selection;
 import dev.baton.core.port.Slices;
@@ -225,8 +224,7 @@ final class Moves {
                   .setHandoffsPerSecond(request.handoffsPerSecond())
                   .setCopyBytesPerSecond(request.copyBytesPerSecond());
           linkTerms.choose(request, current, isSame(current, next), next);
-          numbered(current, next)
-              .setWave(isSame(current, next) ? current.getWave() : hasWaves() ? next.getId() : 0);
+          numbered(current, next).setWave(isSame(current, next) ? current.getWave() : next.getId());
           if (next.getHold()) {
             next.setFirstHeldWave(
                 current.getHold() ? MoveScope.firstHeldWave(current) : next.getWave());
@@ -282,10 +280,6 @@ final class Moves {
     return Adoptions.isNamedBy(catalog.adoptedKafka(), cluster);
   }
 
-  private boolean hasWaves() {
-    return catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES;
-  }
-
   private Reply validate(Move move) {
     if (move.getFrom().equals(move.getTo())) {
       return Replies.refused("a move needs two different clusters");
@@ -304,11 +298,6 @@ final class Moves {
     if (move.getTopicsCount() + move.getExcludedCount() > MAX_TOPIC_PATTERNS) {
       return Replies.refused(
           "a move selects by at most " + MAX_TOPIC_PATTERNS + " names or patterns");
-    }
-    if ((move.getHold() || move.getExcludedCount() > 0) && !hasWaves()) {
-      return Replies.refused(
-          "to hold a move or exclude topics, first raise the feature level to "
-              + FeatureLevel.FENCES);
     }
     Reply link = linkTerms.check(move);
     return Replies.isOk(link) ? catalog.content().checkEnds(move) : link;

@@ -216,7 +216,7 @@ public final class NodeOperator implements Operator {
 
   private <T> void runRound(
       boolean acts, Consumer<T> done, Consumer<Reply> failed, RoundGate.Command<T> command) {
-    var round = new RecoveryRound(host, catalog, calls, inquiries, acts);
+    var round = new RecoveryRound(host, calls, inquiries, acts);
     new CatalogReferral(host, catalog, inquiries)
         .unlessBehind(acts, failed, () -> rounds.run(round, done, failed, command));
   }

@@ -5,17 +5,13 @@ import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.Inventory;
 import dev.baton.core.call.Calls;
-import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
-import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.Inquiry;
-import dev.baton.core.proto.MaintenanceChange;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import java.util.Collection;
@@ -40,7 +36,7 @@ import java.util.function.Function;
  */
 final class RecoveryRound {
   private final Host host;
-  private final CatalogCopy catalog;
+
   private final Calls calls;
   private final Inquiries inquiries;
   private final Inquiry.Round id;
@@ -49,9 +45,9 @@ final class RecoveryRound {
   /**
    * @param acts false for a dry run, which only surveys
    */
-  RecoveryRound(Host host, CatalogCopy catalog, Calls calls, Inquiries inquiries, boolean acts) {
+  RecoveryRound(Host host, Calls calls, Inquiries inquiries, boolean acts) {
     this.host = host;
-    this.catalog = catalog;
+
     this.calls = calls;
     this.inquiries = inquiries;
     this.id = HoldingsPoll.newRound(host, acts);
@@ -59,7 +55,7 @@ final class RecoveryRound {
 
   /** Its claim voids this one's orders. */
   RecoveryRound next() {
-    return new RecoveryRound(host, catalog, calls, inquiries, acts());
+    return new RecoveryRound(host, calls, inquiries, acts());
   }
 
   Inquiry.Round id() {
@@ -101,19 +97,12 @@ final class RecoveryRound {
         .toList();
   }
 
-  void raiseLevelForGaps(Consumer<Reply> done) {
-    var raise = MaintenanceChange.newBuilder().setRaiseLevel(FeatureLevel.FENCES);
-    catalog.change(CatalogChange.newBuilder().setMaintenance(raise), done);
-  }
-
   /** The group shards that are not lost. Those that are abort everything once they are rebuilt. */
   List<PartitionId> coordinators(List<Survey.Item> all, List<PartitionId> lost) {
-    return catalog.featureLevel() < FeatureLevel.TRANSACTIONS
-        ? List.of()
-        : all.stream()
-            .map(Survey.Item::id)
-            .filter(it -> it.topic() == PartitionId.GROUPS_TOPIC && !lost.contains(it))
-            .toList();
+    return all.stream()
+        .map(Survey.Item::id)
+        .filter(it -> it.topic() == PartitionId.GROUPS_TOPIC && !lost.contains(it))
+        .toList();
   }
 
   /**
@@ -160,7 +149,7 @@ final class RecoveryRound {
   }
 
   void writeOff(IncompleteHistory history, Consumer<WriteOffs.Outcome> done) {
-    new WriteOffs(host, catalog, calls, inquiries).send(history, done);
+    new WriteOffs(inquiries).send(history, done);
   }
 
   private void send(

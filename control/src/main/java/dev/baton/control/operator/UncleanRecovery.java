@@ -2,6 +2,7 @@ package dev.baton.control.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.control.lifecycle.OldestLevel;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Survey;
@@ -16,7 +17,6 @@ import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -62,7 +62,7 @@ import java.util.stream.Stream;
  * <pre>
  * control       goes on from the best copy
  * the catalog   fence, compare the copies again, go on from the best
- * all others    the same, once the feature level allows gaps
+ * all others    the same, once the realm has raised itself to the oldest level
  * history       whatever no disk holds is written off
  * </pre>
  *
@@ -102,7 +102,7 @@ final class UncleanRecovery {
   private List<IncompleteHistory> incomplete = List.of();
   private final Set<LostRecords> givenUp = new HashSet<>();
 
-  /** The group shards that have a quorum, once the realm can have transactions. */
+  /** The group shards that have a quorum. */
   private List<PartitionId> coordinators = List.of();
 
   private Optional<CatalogChange.Builder> unrecordedLeaps = Optional.empty();
@@ -278,8 +278,10 @@ final class UncleanRecovery {
       goOn(due, lost);
     } else if (!round.withoutCatalog(survivors()).isEmpty()) {
       answer(lost, Set.of());
-    } else if (first != PartitionId.CATALOG_TOPIC && needsLevel(lost)) {
-      raiseLevel(lost);
+    } else if (first != PartitionId.CATALOG_TOPIC
+        && abandoned.isEmpty()
+        && !directory.hasOldestLevel()) {
+      notYet(OldestLevel.whyAwaited(catalog.content().maintenance()));
     } else if (lost.isEmpty()) {
       List<PartitionId> shortened =
           incomplete.stream().filter(IncompleteHistory::certain).map(it -> it.item().id()).toList();
@@ -320,23 +322,6 @@ final class UncleanRecovery {
     return incomplete.stream()
         .flatMap(it -> it.only(chunk -> givenUp.contains(chunk) == writtenOff).stream())
         .map(it -> it.describe(writtenOff));
-  }
-
-  private boolean needsLevel(List<LostPartition> lost) {
-    return (!incomplete.isEmpty() || lost.stream().anyMatch(it -> it.id().isData()))
-        && (catalog.content().maintenance().featureLevel() < FeatureLevel.FENCES
-            || nodes()
-                .flatMap(node -> Stream.ofNullable(directory.nodeState(node.getId())))
-                .anyMatch(
-                    it -> it.getFeatureLevel() != 0 && it.getFeatureLevel() < FeatureLevel.FENCES));
-  }
-
-  /** It is refused until every node has enlisted with its new build, which takes a moment. */
-  private void raiseLevel(List<LostPartition> lost) {
-    round.raiseLevelForGaps(
-        Replies.then(
-            _ -> answer(lost, Set.of()),
-            reply -> notYet("the feature level cannot be raised: " + reply.getReason())));
   }
 
   private void fence(List<LostPartition> due) {
@@ -442,11 +427,7 @@ final class UncleanRecovery {
     done.accept(
         new RecoveryPlan(
             lost.isEmpty() && incomplete.isEmpty() && unrecordedLeaps.isEmpty() && serving,
-            needsLevel(lost)
-                || Stream.concat(
-                        lost.stream().map(LostPartition::item),
-                        incomplete.stream().map(IncompleteHistory::item))
-                    .anyMatch(it -> WriteOffs.mayRaiseLevel(it, catalog)),
+            !directory.hasOldestLevel(),
             Stream.concat(
                     lost.stream().map(it -> it.describe(recovered.contains(it.id()))),
                     Stream.concat(describeIncomplete(true), describeIncomplete(false)))

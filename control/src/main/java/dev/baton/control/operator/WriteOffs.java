@@ -4,22 +4,12 @@ import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.Inventory;
 import dev.baton.control.salvage.LostRecords;
-import dev.baton.core.call.Calls;
-import dev.baton.core.catalog.CatalogCopy;
-import dev.baton.core.leg.Host;
 import dev.baton.core.model.CleanupPolicy;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
-import dev.baton.core.model.Replies;
-import dev.baton.core.model.Requests;
-import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Chunk;
-import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Holdings.OffsetRange;
 import dev.baton.core.proto.Inquiry;
-import dev.baton.core.proto.MaintenanceChange;
-import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.WriteOff;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,18 +20,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Has a partition give up the records that no disk holds, and keep all that lie around them. */
-record WriteOffs(Host host, CatalogCopy catalog, Calls calls, Inquiries inquiries) {
+record WriteOffs(Inquiries inquiries) {
   /**
    * The other chunks were saved from other files, or are left to a later round.
    *
    * @param obstacles why some can be neither saved nor given up yet
    */
   record Outcome(Set<LostRecords> givenUp, List<String> obstacles) {}
-
-  /** Whether saving the partition's lost records may raise the feature level. */
-  static boolean mayRaiseLevel(Survey.Item item, CatalogCopy catalog) {
-    return hasBeenCompacted(item) && catalog.featureLevel() < FeatureLevel.REBUILT_CHUNKS;
-  }
 
   /** Whether files that no replica lists may have its lost records. */
   static boolean needsSearch(Survey.Item item, Inventory inventory) {
@@ -65,13 +50,9 @@ record WriteOffs(Host host, CatalogCopy catalog, Calls calls, Inquiries inquirie
                 if (finding.getComplied()) {
                   outcome.givenUp().add(records);
                 } else if (finding.hasObstacle()) {
-                  overcome(
-                      finding.getObstacle(),
-                      chunks.part(
-                          cause ->
-                              cause.ifPresent(
-                                  it ->
-                                      outcome.obstacles().add(history.item().name() + ": " + it))));
+                  outcome
+                      .obstacles()
+                      .add(history.item().name() + ": " + finding.getObstacle().getCause());
                 }
               });
       digest(
@@ -119,27 +100,6 @@ record WriteOffs(Host host, CatalogCopy catalog, Calls calls, Inquiries inquirie
   private void order(IncompleteHistory history, WriteOff order, Consumer<Finding> done) {
     Survey.Item item = history.item();
     int leader = item.route().getLeader();
-    NodeInfo info = host.directory().info(leader);
-    if (info != null && info.getMaxFeatureLevel() < FeatureLevel.REBUILT_CHUNKS) {
-      // A leader of an earlier release makes no search, so it must not decide where one could help.
-      if (history.needsSearch()
-          && host.directory().selfInfo().getMaxFeatureLevel() > info.getMaxFeatureLevel()) {
-        var obstacle =
-            Finding.Obstacle.newBuilder()
-                .setCause(
-                    "its leader would give up records that files may hold: start node "
-                        + leader
-                        + " with this build");
-        done.accept(Finding.newBuilder().setObstacle(obstacle).build());
-        return;
-      }
-      calls.call(
-          item.id(),
-          Requests.write(
-              Entry.newBuilder().setFeatureLevel(FeatureLevel.FENCES).setWriteOff(order)),
-          reply -> done.accept(Finding.newBuilder().setComplied(Replies.isOk(reply)).build()));
-      return;
-    }
     var giveUp = Inquiry.GiveUp.newBuilder().setWriteOff(order).addAllHolders(history.holders());
     inquiries.poll(
         List.of(leader),
@@ -147,22 +107,6 @@ record WriteOffs(Host host, CatalogCopy catalog, Calls calls, Inquiries inquirie
         Inquiry.newBuilder().setGiveUp(giveUp),
         HoldingsPoll.PATIENCE_MS,
         findings -> done.accept(findings.getOrDefault(leader, Finding.getDefaultInstance())));
-  }
-
-  /** Gives the cause unless it is gone. */
-  private void overcome(Finding.Obstacle obstacle, Consumer<Optional<String>> done) {
-    if (obstacle.getLevel() == 0) {
-      done.accept(Optional.of(obstacle.getCause()));
-      return;
-    }
-    var raise = MaintenanceChange.newBuilder().setRaiseLevel(obstacle.getLevel());
-    catalog.change(
-        CatalogChange.newBuilder().setMaintenance(raise),
-        reply ->
-            done.accept(
-                Replies.isOk(reply)
-                    ? Optional.empty()
-                    : Optional.of(obstacle.getCause() + ", but " + reply.getReason())));
   }
 
   private static boolean hasBeenCompacted(Survey.Item item) {

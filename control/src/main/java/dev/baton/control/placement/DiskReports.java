@@ -2,12 +2,10 @@ package dev.baton.control.placement;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.DiskSpace;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.DiskReport;
-import dev.baton.core.proto.NodeInfo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,11 +92,11 @@ public final class DiskReports {
   }
 
   boolean awaitsDiskOf(NodeDirectory directory, int node) {
-    return !disks.containsKey(node) && isExpectedOf(directory, node);
+    return !disks.containsKey(node) && directory.info(node) != null;
   }
 
   boolean awaitsSizeOf(NodeDirectory directory, PartitionId partition, int leader) {
-    return !sizes.containsKey(partition.packed()) && isExpectedOf(directory, leader);
+    return !sizes.containsKey(partition.packed()) && directory.info(leader) != null;
   }
 
   /** Whether some disk has changed enough since the earlier reports to matter to placement. */
@@ -113,12 +111,6 @@ public final class DiskReports {
     return earlier == null
         || Math.abs(latest.storedBytes() - earlier.storedBytes()) >= least
         || Math.abs(latest.space().freeBytes() - earlier.space().freeBytes()) >= least;
-  }
-
-  /** The last release makes no reports, so its nodes are placed by count until it is upgraded. */
-  private static boolean isExpectedOf(NodeDirectory directory, int node) {
-    NodeInfo info = directory.info(node);
-    return info != null && info.getMaxFeatureLevel() >= FeatureLevel.PROOFS;
   }
 
   private Stream<Runnable> additions(DiskReport report) {

@@ -1,7 +1,6 @@
 package dev.baton.control.placement;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.NodeInfo;
@@ -35,9 +34,7 @@ public final class SeatLoans {
   /** The nodes whose seats are to be lent now. */
   public static List<Integer> waveOf(MaintenanceTable table) {
     Upgrade upgrade = table.upgrade();
-    return table.featureLevel() >= FeatureLevel.PROOFS
-            && upgrade.getState() == Upgrade.State.RUNNING
-            && upgrade.getStep() == Upgrade.Step.DRAINING
+    return upgrade.getState() == Upgrade.State.RUNNING && upgrade.getStep() == Upgrade.Step.DRAINING
         ? upgrade.getWaveList()
         : List.of();
   }

@@ -142,10 +142,6 @@ final class ChunkRescue {
         runs -> {
           if (runs.stream().noneMatch(it -> mayFillAHole(it.chunk()))) {
             writeOff();
-          } else if (host.directory().nodeState().getFeatureLevel() < FeatureLevel.REBUILT_CHUNKS) {
-            fail(
-                "its compacted records can be saved only at a higher feature level",
-                FeatureLevel.REBUILT_CHUNKS);
           } else {
             rebuildNext(runs);
           }
@@ -241,15 +237,10 @@ final class ChunkRescue {
   }
 
   private void fail(String cause) {
-    fail(cause, 0);
-  }
 
-  private void fail(String cause, int level) {
     if (rebuild != null) {
       rebuild.close();
     }
-    done.accept(
-        Finding.newBuilder()
-            .setObstacle(Finding.Obstacle.newBuilder().setCause(cause).setLevel(level)));
+    done.accept(Finding.newBuilder().setObstacle(Finding.Obstacle.newBuilder().setCause(cause)));
   }
 }

@@ -74,9 +74,6 @@ public interface GroupShard {
   /** The shard's leader epoch. It rises with every term, across clusters too. */
   int epoch();
 
-  /** The realm's, as far as this node knows. */
-  int featureLevel();
-
   /** The committed state: the last value of each key, in order of last write. */
   SequencedMap<ByteString, ByteString> state();
 

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 
 /**
  * Puts partitions on the nodes that an operator names, with the preferred leader first. Baton adds
- * nodes of its own choice to fewer than three. It needs feature level 7.
+ * nodes of its own choice to fewer than three.
  */
 public interface Reassignments {
   /**

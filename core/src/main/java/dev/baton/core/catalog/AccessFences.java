@@ -132,10 +132,8 @@ public record AccessFences(
         && !Routes.partition(route).isControl();
   }
 
-  /** A copy from a lower level may lack revocations that were acknowledged with no fence. */
   private boolean hasReachedFence() {
-    return catalog.featureLevel() >= FeatureLevel.CLUSTER_LEASES
-        && catalog.content().vouchesFor(host.directory().selfInfo())
+    return catalog.content().vouchesFor(host.directory().selfInfo())
         && catalog.version() >= requireNonNull(replicas.control()).accessFence();
   }
 

@@ -53,8 +53,6 @@ public final class UserBlocks {
       done.accept(Replies.refused("no cluster in service is named " + cluster));
     } else if (!cluster.equals(host.cluster())) {
       done.accept(Replies.of(Status.NOT_YET, "ask a node of cluster " + cluster));
-    } else if (catalog.featureLevel() < FeatureLevel.PROOFS) {
-      done.accept(Replies.refused("blocking a user needs feature level " + FeatureLevel.PROOFS));
     } else if (blocked && !catalog.access().knows(user)) {
       // A misspelt name must not look like a revocation.
       done.accept(Replies.refused("cluster " + cluster + " knows no user " + user));

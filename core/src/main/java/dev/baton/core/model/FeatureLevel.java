@@ -24,26 +24,17 @@ public final class FeatureLevel {
   /** Topics can be compacted. See docs/formats.md for the rest. */
   public static final int COMPACTION = 7;
 
-  /** Realm configs, reassignments, and the topic configs that change a batch. */
-  public static final int TOPIC_CONFIGS = 7;
-
   /** Producers can use transactions. See docs/formats.md for the rest. */
   public static final int TRANSACTIONS = 8;
 
   /** Partitions can be adopted from Apache Kafka. See docs/formats.md for the rest. */
   public static final int ADOPTION = 9;
 
-  /** Clients can be given quotas, which every node then enforces. */
-  public static final int QUOTAS = 9;
-
   /** Imports parse Kafka's markers, and forget the producers that Kafka has forgotten. */
   public static final int EXACT_IMPORTS = 10;
 
   /** A transaction takes no batch from before an abort, and no limit stops its decided offsets. */
   public static final int WHOLE_TRANSACTIONS = 10;
-
-  /** A partition that is added to an adopted topic begins above a retired Kafka's leader epochs. */
-  public static final int FIRST_EPOCHS = 10;
 
   /** A recovery can rebuild a compacted partition's chunk from other files. */
   public static final int REBUILT_CHUNKS = 10;
@@ -59,9 +50,6 @@ public final class FeatureLevel {
 
   /** Only its coordinator raises the epoch of a transactional producer. */
   public static final int OWNED_EPOCHS = 10;
-
-  /** No node shows its zone to a Java consumer. */
-  public static final int STEADY_RACKS = 10;
 
   /** A timeline keeps the first of many restarts in a row. */
   public static final int OLDER_RESTARTS = 10;
@@ -116,8 +104,11 @@ public final class FeatureLevel {
 
   public static final int LATEST = 14;
 
-  /** Only builds that support this level run beside this one. A realm below it raises itself. */
-  public static final int OLDEST = CLUSTER_LEASES;
+  /**
+   * Only builds that support this level run beside this one. A realm below it raises itself before
+   * it serves. The lower levels remain as stamps on entries, by which old logs fold as they did.
+   */
+  public static final int OLDEST = 10;
 
   /** What to do about a node whose build does not support {@link #OLDEST}. */
   public static final String BUILD_TOO_OLD =

@@ -2,6 +2,7 @@ package dev.baton.core.peer;
 
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
@@ -392,6 +393,12 @@ public final class NodeDirectory {
   public long downForMs(int node) {
     Link link = links.get(node);
     return link == null || link.up ? 0 : scheduler.nowMs() - link.changedAtMs;
+  }
+
+  /** Whether the realm is known to have the lowest feature level at which this build serves. */
+  public boolean hasOldestLevel() {
+    return nodeState().getFeatureLevel()
+        >= Math.min(selfInfo().getMaxFeatureLevel(), FeatureLevel.OLDEST);
   }
 
   /** Whether the node has only just gone down, as a slow one does again and again. */

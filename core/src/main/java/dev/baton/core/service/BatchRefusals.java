@@ -1,6 +1,5 @@
 package dev.baton.core.service;
 
-import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.ProducerOwners;
@@ -16,12 +15,12 @@ import java.util.function.Consumer;
  * logged first, so that it binds every copy that is still on its way, under any later leader.
  */
 final class BatchRefusals {
-  private final Host host;
+
   private final Leadership term;
   private final ProducerAdmission admission;
 
-  BatchRefusals(Host host, Leadership term, ProducerAdmission admission) {
-    this.host = host;
+  BatchRefusals(Leadership term, ProducerAdmission admission) {
+
     this.term = term;
     this.admission = admission;
   }
@@ -31,8 +30,7 @@ final class BatchRefusals {
    * or that the gap for which it is {@code OUT_OF_SEQUENCE} has closed, the answer is the fold's.
    */
   void refuse(Records batch, Reply verdict, Consumer<Reply> done) {
-    if (!batch.hasProducerId()
-        || host.directory().nodeState().getFeatureLevel() < FeatureLevel.PROOFS) {
+    if (!batch.hasProducerId()) {
       done.accept(verdict);
       return;
     }

@@ -114,7 +114,7 @@ final class BatchService {
     scheduledDelivery = led.scheduledDelivery();
     scheduleBudget = budgets.schedules();
     admission = new ProducerAdmission(host, replica, term, budgets.producers());
-    refusals = new BatchRefusals(host, term, admission);
+    refusals = new BatchRefusals(term, admission);
     unnoted = new UnnotedRests(host, replica, term, reader);
     transactions =
         new TransactionService(
@@ -465,11 +465,8 @@ final class BatchService {
       return FeatureLevel.OWNED_PRODUCERS;
     } else if (records.hasProducerId() && admission.keepsIdle()) {
       return FeatureLevel.IDLE_PRODUCERS;
-    } else if ((records.hasTransactional() || records.getProducerEpoch() > 0)
-        && host.directory().nodeState().getFeatureLevel() >= FeatureLevel.OWNED_EPOCHS) {
+    } else if (records.hasTransactional() || records.getProducerEpoch() > 0) {
       return FeatureLevel.OWNED_EPOCHS;
-    } else if (records.hasTransactional()) {
-      return FeatureLevel.TRANSACTIONS;
     }
     return records.hasProducerId() ? FeatureLevel.FENCES : 0;
   }

@@ -84,6 +84,7 @@ public final class LeaderServices {
   private final GroupShard.CoordinatorFactory coordinators;
   private final Map<PartitionId, Led> led = new LinkedHashMap<>();
   private final List<Runnable> awaitingCatalog = new ArrayList<>();
+  private final Map<PartitionId, Runnable> awaitingLevel = new LinkedHashMap<>();
   private boolean catalogIsCurrent;
 
   public LeaderServices(
@@ -119,7 +120,10 @@ public final class LeaderServices {
 
   public void onLeading(Replica replica, Leadership term) {
     PartitionId partition = replica.id();
-    if (partition.isData()) {
+    if (partition.isData() && !host.directory().hasOldestLevel()) {
+      awaitingLevel.put(partition, () -> onLeading(replica, term));
+      term.whenEnded(() -> awaitingLevel.remove(partition));
+    } else if (partition.isData()) {
       var clocks = new MemberClocks(host, term.members(), realmClock);
       var open = new OpenTransactions(host, replica, term, calls);
       var retention = new Retention(host, replica, term, clocks, retentionChecks, open);
@@ -164,6 +168,15 @@ public final class LeaderServices {
     catalogIsCurrent = true;
     awaitingCatalog.forEach(Runnable::run);
     awaitingCatalog.clear();
+  }
+
+  /** A partition's services write what only the oldest level allows, so they wait for it. */
+  public void onLevelChanged() {
+    if (host.directory().hasOldestLevel()) {
+      List<Runnable> due = List.copyOf(awaitingLevel.values());
+      awaitingLevel.clear();
+      due.forEach(Runnable::run);
+    }
   }
 
   public void onCatalogChanged() {

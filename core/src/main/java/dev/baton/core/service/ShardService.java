@@ -124,11 +124,6 @@ public final class ShardService implements Service, GroupShard {
   }
 
   @Override
-  public int featureLevel() {
-    return host.directory().nodeState().getFeatureLevel();
-  }
-
-  @Override
   public SequencedMap<ByteString, ByteString> state() {
     return ((KeyedContent) replica.state().content()).values();
   }

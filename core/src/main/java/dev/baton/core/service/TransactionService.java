@@ -20,7 +20,6 @@ final class TransactionService {
   private static final Reply NO_ROOM =
       Replies.of(Status.OVERLOADED, "a node of the partition has no room for more transactions");
 
-  private final Host host;
   private final Replica replica;
   private final TransactionBudget budget;
   private final Leadership term;
@@ -39,7 +38,6 @@ final class TransactionService {
       MemberClocks clocks,
       Retention retention,
       ScheduledDelivery delivery) {
-    this.host = host;
     this.replica = replica;
     this.budget = budget;
     this.term = term;
@@ -77,18 +75,15 @@ final class TransactionService {
     if (chunk >= 0) {
       marker.setClosesChunk(chunk);
     }
-    Entry.Builder entry = entry();
     long share = budget.shareOf(replica);
-    if (share < Long.MAX_VALUE && isAtLevel10()) {
+    if (share < Long.MAX_VALUE) {
       marker.setTableBytes(share);
-      entry.setFeatureLevel(FeatureLevel.WHOLE_TRANSACTIONS);
     }
-    if (!sent.getCommit() && isAtLevel10()) {
+    if (!sent.getCommit()) {
       marker.setSketches(true);
-      entry.setFeatureLevel(FeatureLevel.WHOLE_TRANSACTIONS);
     }
     term.propose(
-        entry.setMarker(marker),
+        entry().setMarker(marker),
         reply -> {
           waits.onFolded(sent.getTransaction());
           retention.onAppended();
@@ -122,18 +117,10 @@ final class TransactionService {
   }
 
   private Entry.Builder entryOf(Begin begin) {
-    return !isAtLevel10()
-        ? entry().setBegin(begin)
-        : entry()
-            .setFeatureLevel(FeatureLevel.WHOLE_TRANSACTIONS)
-            .setBegin(begin.toBuilder().setAppendTimeMs(clocks.appendMs()));
-  }
-
-  private boolean isAtLevel10() {
-    return host.directory().nodeState().getFeatureLevel() >= FeatureLevel.WHOLE_TRANSACTIONS;
+    return entry().setBegin(begin.toBuilder().setAppendTimeMs(clocks.appendMs()));
   }
 
   private static Entry.Builder entry() {
-    return Entry.newBuilder().setFeatureLevel(FeatureLevel.TRANSACTIONS);
+    return Entry.newBuilder().setFeatureLevel(FeatureLevel.WHOLE_TRANSACTIONS);
   }
 }

@@ -92,7 +92,8 @@ record UpstreamSteps(
     term.propose(
         Entry.newBuilder()
             .setUpstream(stamped)
-            .setFeatureLevel(isFronted() ? FeatureLevel.CLIENT_ADOPTION : featureLevel()),
+            .setFeatureLevel(
+                isFronted() ? FeatureLevel.CLIENT_ADOPTION : FeatureLevel.EXACT_IMPORTS),
         reply -> {
           retention.onAppended();
           done.accept(reply);
@@ -104,22 +105,11 @@ record UpstreamSteps(
         .setTombstoneMs(Long.MIN_VALUE)
         .setAppendTimeMs(clocks.appendMs())
         .setChunkBytes(retention.chunkBytes())
-        .setChunkMs(retention.chunkMs());
-    if (featureLevel() == FeatureLevel.EXACT_IMPORTS) {
-      batches.setFeatureLevel(FeatureLevel.EXACT_IMPORTS);
-    } else {
-      batches.clearProducersAsOf();
-    }
+        .setChunkMs(retention.chunkMs())
+        .setFeatureLevel(FeatureLevel.EXACT_IMPORTS);
     if (host.directory().nodeState().getFeatureLevel() < FeatureLevel.IMPORTED_FINGERPRINTS) {
       batches.getBatchesBuilderList().forEach(KafkaBatch.Builder::clearFingerprint);
     }
-  }
-
-  private int featureLevel() {
-    return Math.clamp(
-        host.directory().nodeState().getFeatureLevel(),
-        FeatureLevel.ADOPTION,
-        FeatureLevel.EXACT_IMPORTS);
   }
 
   private boolean isFronted() {

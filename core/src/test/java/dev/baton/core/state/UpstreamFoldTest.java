@@ -21,6 +21,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Transaction;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.Upstream.Phase;
 import dev.baton.core.proto.UpstreamChange;
@@ -32,6 +33,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UpstreamFoldTest {
@@ -67,6 +69,20 @@ class UpstreamFoldTest {
 
     adopt(from(14));
     assertThat(produce().getOffset()).isEqualTo(14);
+  }
+
+  /** That release misread some cleaned markers, and left the import's level out. */
+  @ParameterizedTest
+  @CsvSource({"0, 2", "10, 0"})
+  void abortsThatWereImportedAtLevel9AreNotTrusted(int level, long listedFrom) {
+    Transaction name = SampleTransactions.name(PRODUCER, 0, 0);
+    var records = transactional(0, SampleTransactions.batch(name, 0).getPayload());
+    var commit = transactional(1, SampleTransactions.cleanedMarker(name, true, 4));
+
+    copy(from(0, records, commit).setFeatureLevel(level));
+    copy(from(2, batch(2, 1)));
+
+    assertThat(Aborts.listedFrom(state.data().imports())).isEqualTo(listedFrom);
   }
 
   @Test
@@ -416,6 +432,13 @@ class UpstreamFoldTest {
         .setBaseOffset(offset)
         .setCount(count)
         .setLeaderEpoch(EPOCH)
+        .setPayload(payload)
+        .setChecksum(Digests.checksum(payload));
+  }
+
+  private static KafkaBatch.Builder transactional(long offset, ByteString payload) {
+    return batch(offset, 1)
+        .setTransactional(true)
         .setPayload(payload)
         .setChecksum(Digests.checksum(payload));
   }

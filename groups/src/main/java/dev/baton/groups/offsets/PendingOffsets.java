@@ -83,7 +83,6 @@ public final class PendingOffsets {
   private static final Comparator<Token> TOKEN_ORDER =
       Comparator.comparingInt(Token::getShardEpoch).thenComparingLong(Token::getCounter);
 
-  private final GroupShard shard;
   private final Broker broker;
   private final PartitionId self;
   private final ShardLog log;
@@ -107,7 +106,6 @@ public final class PendingOffsets {
       ServedClock clock,
       GroupTopicIndex topicIndex,
       Committers committers) {
-    this.shard = shard;
     this.broker = shard.broker();
     this.log = log;
     this.topicIndex = topicIndex;
@@ -200,7 +198,7 @@ public final class PendingOffsets {
         committers.onTransactionalCommit(partition, offset.getCommit());
         var entry =
             Entry.newBuilder()
-                .setFeatureLevel(levelOfOffsets())
+                .setFeatureLevel(FeatureLevel.WHOLE_TRANSACTIONS)
                 .setCommit(offset.getCommit().toBuilder().setDecided(true));
         calls.attempt(partition, Requests.write(entry), gather.part(outcomes::add));
       }
@@ -214,12 +212,6 @@ public final class PendingOffsets {
             log.replyAfterWrites(Replies.OK, done);
           }
         });
-  }
-
-  private int levelOfOffsets() {
-    return shard.featureLevel() >= FeatureLevel.WHOLE_TRANSACTIONS
-        ? FeatureLevel.WHOLE_TRANSACTIONS
-        : FeatureLevel.TRANSACTIONS;
   }
 
   /**

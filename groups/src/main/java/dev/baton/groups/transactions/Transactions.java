@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.GroupShard;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
@@ -240,10 +239,7 @@ final class Transactions {
 
   /** Who follows the row's producer, or null while this node has no producer id to give. */
   @Nullable Producer successor(@Nullable TransactionRow row) {
-    if (shard.featureLevel() < FeatureLevel.TRANSACTIONS) {
-      // The client's node has heard of the level before this one.
-      return null;
-    } else if (row != null && row.getProducer().getEpoch() < MAX_EPOCH) {
+    if (row != null && row.getProducer().getEpoch() < MAX_EPOCH) {
       return producer(row.getProducer().getId(), row.getProducer().getEpoch() + 1);
     }
     OptionalLong id = shard.broker().nextProducerId();

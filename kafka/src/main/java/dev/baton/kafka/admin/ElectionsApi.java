@@ -1,7 +1,6 @@
 package dev.baton.kafka.admin;
 
 import dev.baton.core.model.Assignments;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Assignment;
@@ -113,10 +112,6 @@ public final class ElectionsApi {
       if (mirror.broker(preferred) == null
           || !shown.isInSync(preferred)
           || Routes.member(route.getLeg(), preferred) == null) {
-        return Errors.PREFERRED_LEADER_NOT_AVAILABLE;
-      }
-      if (mirror.catalog().featureLevel() < FeatureLevel.TOPIC_CONFIGS) {
-        result.setErrorMessage(TopicConfigs.needsLevel("An election"));
         return Errors.PREFERRED_LEADER_NOT_AVAILABLE;
       }
       Assignment asked = Assignments.of(topic, index);

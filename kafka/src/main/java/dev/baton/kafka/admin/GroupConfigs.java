@@ -57,7 +57,7 @@ record GroupConfigs(Catalog catalog, RealmConfigs realm, String group) implement
   public Map<String, String> check(Map<String, String> set, List<String> unset) {
     var checked = new TreeMap<>(set);
     checked.replaceAll((name, value) -> key(name).parse(value));
-    realm.checkLevel(checked);
+
     return checked;
   }
 
@@ -66,8 +66,7 @@ record GroupConfigs(Catalog catalog, RealmConfigs realm, String group) implement
       Broker.Topics topics, Map<String, String> set, List<String> unset, Consumer<Reply> done) {
     String name = RealmSettings.sessionTimeoutOf(group);
     String value = set.get(SESSION_TIMEOUT);
-    realm.write(
-        topics,
+    topics.configureRealm(
         value == null ? Map.of() : Map.of(name, value),
         unset.isEmpty() ? List.of() : List.of(name),
         done);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Reassignments;
 import dev.baton.core.api.Sender;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
@@ -45,9 +44,6 @@ final class NamedReplicas {
   void check(List<Integer> nodes) {
     if (nodes.isEmpty() || Set.copyOf(nodes).size() < nodes.size()) {
       throw new InvalidReplicaAssignmentException("Name at least one replica, and none twice");
-    }
-    if (mirror.catalog().featureLevel() < FeatureLevel.TOPIC_CONFIGS) {
-      throw new InvalidReplicaAssignmentException(TopicConfigs.needsLevel("Naming replicas"));
     }
   }
 

@@ -83,7 +83,7 @@ record NodeConfigs(Catalog catalog, RealmConfigs realm, NodeInfo node) implement
       Broker.Topics topics, Map<String, String> set, List<String> unset, Consumer<Reply> done) {
     var stored = new TreeMap<String, String>();
     set.forEach((name, value) -> stored.put(storedName(name), value));
-    realm.write(topics, stored, unset.stream().map(this::storedName).toList(), done);
+    topics.configureRealm(stored, unset.stream().map(this::storedName).toList(), done);
   }
 
   private List<Config> facts() {

@@ -4,7 +4,6 @@ import static org.apache.kafka.common.requests.DescribeClientQuotasRequest.MATCH
 import static org.apache.kafka.common.requests.DescribeClientQuotasRequest.MATCH_TYPE_EXACT;
 import static org.apache.kafka.common.requests.DescribeClientQuotasRequest.MATCH_TYPE_SPECIFIED;
 
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.kafka.mirror.Mirror;
@@ -156,11 +155,6 @@ public final class QuotasApi {
 
     /** Adds all of the entry, or throws and adds none of it. */
     void add(AlterClientQuotasRequestData.EntryData asked, Consumer<Reply> done) {
-      if (mirror.catalog().featureLevel() < FeatureLevel.QUOTAS) {
-        throw new InvalidRequestException(
-            "Quotas need feature level %d: upgrade every node, and raise the level"
-                .formatted(FeatureLevel.QUOTAS));
-      }
       if (size() + asked.ops().size() > MAX_CHANGES) {
         throw new InvalidRequestException("Alter at most " + MAX_CHANGES + " quotas at once");
       }

@@ -6,9 +6,7 @@ import static org.apache.kafka.common.config.ConfigDef.Type.INT;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.RealmSettings;
-import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.ReplicationFactor;
@@ -70,12 +68,6 @@ final class RealmConfigs implements Configs {
     return synonyms;
   }
 
-  void checkLevel(Map<String, String> set) {
-    if (!set.isEmpty() && catalog.featureLevel() < FeatureLevel.TOPIC_CONFIGS) {
-      throw new InvalidRequestException(TopicConfigs.needsLevel("Setting " + set.keySet()));
-    }
-  }
-
   /** As in Kafka, only those that have been set. */
   @Override
   public List<Config> describe() {
@@ -119,24 +111,14 @@ final class RealmConfigs implements Configs {
       // Kafka has another code for a broker's bad value than for a topic's.
       throw new InvalidRequestException(e.getMessage(), e);
     }
-    checkLevel(checked);
+
     return checked;
   }
 
   @Override
   public void store(
       Broker.Topics topics, Map<String, String> set, List<String> unset, Consumer<Reply> done) {
-    write(topics, asStored(set), unset.stream().map(this::storedName).toList(), done);
-  }
-
-  /** Below the feature level there is nothing to reset, and some nodes could not read the entry. */
-  void write(
-      Broker.Topics topics, Map<String, String> set, List<String> unset, Consumer<Reply> done) {
-    if (catalog.featureLevel() < FeatureLevel.TOPIC_CONFIGS) {
-      done.accept(Replies.OK);
-    } else {
-      topics.configureRealm(set, unset, done);
-    }
+    topics.configureRealm(asStored(set), unset.stream().map(this::storedName).toList(), done);
   }
 
   private String checkValue(String name, String given) {

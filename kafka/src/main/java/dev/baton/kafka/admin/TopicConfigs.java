@@ -4,7 +4,6 @@ import static dev.baton.core.model.TopicSetting.MIN_INSYNC_REPLICAS;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.ReplicationFactor;
@@ -22,19 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A topic's configs. Of Kafka's values it refuses only those that Baton would not honour. */
 final class TopicConfigs implements Configs {
-  /** Nodes that run below {@link FeatureLevel#TOPIC_CONFIGS} may ignore these. */
-  private static final Set<String> OF_BATCHES =
-      Set.of(
-          "compression.type",
-          "max.decompressed.message.bytes",
-          "message.timestamp.type",
-          "message.timestamp.before.max.ms",
-          "message.timestamp.after.max.ms",
-          "message.timestamp.difference.max.ms");
-
-  /** Earlier builds have no other bound on a batch than this config and their heaps. */
-  private static final int EARLIER_MAX_MESSAGE_BYTES = 16 << 20;
-
   private static final String MIN_LAG = "min.compaction.lag.ms";
   private static final String MAX_LAG = "max.compaction.lag.ms";
 
@@ -47,12 +33,6 @@ final class TopicConfigs implements Configs {
     this.catalog = catalog;
     this.topic = topic;
     this.nodes = nodes;
-  }
-
-  /** Why the realm cannot have something yet. */
-  static String needsLevel(String subject) {
-    return "%s needs feature level %d: upgrade every node, and raise the level"
-        .formatted(subject, FeatureLevel.TOPIC_CONFIGS);
   }
 
   @Override
@@ -119,7 +99,7 @@ final class TopicConfigs implements Configs {
   String checkValue(String name, String given) {
     ConfigKey key = key(name);
     String value = key.parse(given);
-    String objection = value.equals(key.defaultValue()) ? null : objectionTo(name, value);
+    String objection = value.equals(key.defaultValue()) ? null : objectionTo(name);
     if (objection != null) {
       throw new InvalidConfigurationException(objection);
     }
@@ -136,24 +116,14 @@ final class TopicConfigs implements Configs {
   }
 
   /** For a value that Kafka allows, and that is not the default. */
-  private @Nullable String objectionTo(String name, String value) {
+  private static @Nullable String objectionTo(String name) {
     return switch (name) {
-      case "cleanup.policy" ->
-          catalog.featureLevel() < FeatureLevel.COMPACTION ? needsLevel(name + "=" + value) : null;
-      case "max.message.bytes" ->
-          Integer.parseInt(value) > EARLIER_MAX_MESSAGE_BYTES
-                  && catalog.featureLevel() < FeatureLevel.TOPIC_CONFIGS
-              ? needsLevel(name + "=" + value)
-              : null;
       case "remote.storage.enable" ->
           "remote.storage.enable must be false, as Baton has no tiered storage";
       case "unclean.leader.election.enable" ->
           "unclean.leader.election.enable must be false, as Baton never gives up acknowledged"
               + " records by itself. An operator can, with 'baton recover'";
-      default ->
-          OF_BATCHES.contains(name) && catalog.featureLevel() < FeatureLevel.TOPIC_CONFIGS
-              ? needsLevel(name + "=" + value)
-              : null;
+      default -> null;
     };
   }
 }

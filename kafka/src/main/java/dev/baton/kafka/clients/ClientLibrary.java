@@ -48,7 +48,6 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_SLOWLY_UNHINTE
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.SENDS_PARTITIONS_APART;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.SHOWS_AGE_BY_PRODUCE;
-import static dev.baton.kafka.clients.ClientLibrary.Trait.SHOWS_UNSUPPORTED_CAUSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.SKIPS_SEQUENCES;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.STALLS_AT_GROUP_ERROR;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.SURVIVES_CLOSE;
@@ -75,7 +74,6 @@ public enum ClientLibrary {
       COUNTS_ALL_REQUESTS,
       AWAITS_VERSIONS,
       KEEPS_NO_OFFSET,
-      SHOWS_UNSUPPORTED_CAUSE,
       SURVIVES_CLOSE,
       NUMBERS_RECORDS_ONCE,
       REFRESHES_ON_CLOSE,
@@ -384,8 +382,6 @@ public enum ClientLibrary {
     AWAITS_VERSIONS,
     /** It reports a base offset of -1 as it is, and adds no record's place in the batch to it. */
     KEEPS_NO_OFFSET,
-    /** It gives up at UNSUPPORTED_VERSION from a coordinator lookup, and shows the message. */
-    SHOWS_UNSUPPORTED_CAUSE,
     /** After a group's error in OffsetFetch, its consumer may never ask again. */
     STALLS_AT_GROUP_ERROR,
     /** Its producer watches its socket while it is throttled, and loses nothing by a close then. */

@@ -7,7 +7,6 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
-import dev.baton.kafka.transaction.TransactionGate;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
@@ -43,13 +42,19 @@ public final class ApiVersionsApi {
   /** KIP-890's second version, in which each transaction has an epoch of its own. */
   private static final short TRANSACTION_VERSION = 2;
 
+  /**
+   * Java takes its features from the node with the highest. Zero was for those without
+   * transactions.
+   */
+  private static final int FEATURES_EPOCH = 1;
+
   private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Map<ApiKeys, Api> apis;
   private final LagMonitors monitors;
   private final ForcedRefresh refresh;
 
-  /** Made once the table of APIs is complete, and again when transactions become available. */
+  /** Made once the table of APIs is complete. */
   private @Nullable ApiVersionsResponseData offer;
 
   public ApiVersionsApi(
@@ -112,18 +117,13 @@ public final class ApiVersionsApi {
   }
 
   private ApiVersionsResponseData offer() {
-    // Java takes its features from the node with the highest epoch, so a node that lags does no
-    // harm.
-    int featuresEpoch = TransactionGate.isOpen(mirror) ? 1 : 0;
-    if (offer == null || offer.finalizedFeaturesEpoch() != featuresEpoch) {
+    if (offer == null) {
       var all = new ApiVersionsResponseData();
       apis.forEach((key, api) -> all.apiKeys().add(advertise(key, api)));
       addFeature(all, "metadata.version", METADATA_VERSION);
       addFeature(all, "group.version", GROUP_VERSION);
-      if (featuresEpoch > 0) {
-        addFeature(all, "transaction.version", TRANSACTION_VERSION);
-      }
-      offer = all.setFinalizedFeaturesEpoch(featuresEpoch);
+      addFeature(all, "transaction.version", TRANSACTION_VERSION);
+      offer = all.setFinalizedFeaturesEpoch(FEATURES_EPOCH);
     }
     return offer;
   }

@@ -384,8 +384,7 @@ public final class MetadataApi {
     exchange.client().profile().usage().looksUp(topic.getNumber());
     TopicViews.View view = views.of(topic, endpoints.serving());
     boolean hidesEpochs =
-        PositionChecks.hidesEpochs(
-            exchange.client().profile(), exchange.version(), mirror.catalog());
+        PositionChecks.hidesEpochs(exchange.client().profile(), exchange.version());
     response
         .topics()
         .add(

@@ -1,6 +1,5 @@
 package dev.baton.kafka.produce;
 
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.proto.Records;
@@ -96,19 +95,12 @@ record SequenceGaps(Mirror mirror, Redirects redirects, Exchange exchange) {
         || ((leavesGaps(batch) || (renumbersInFlight(batch) && batch.getProducerEpoch() > 0))
             && route != null
             && redirects.isLedHere(route)
-            && !mayHaveUnbarredCopy(partition, route)
             && isOldest(partition, batch));
   }
 
   private boolean isOldest(PartitionId partition, Records batch) {
     return exchange.isNextToBeAnswered()
         && exchange.client().refusedBatches().isOldest(partition, batch);
-  }
-
-  /** Below feature level 6 a refusal bars nothing, and a former leader may yet forward a copy. */
-  private boolean mayHaveUnbarredCopy(PartitionId partition, Route route) {
-    return mirror.catalog().featureLevel() < FeatureLevel.PROOFS
-        && redirects.expectsNewcomers(partition, route);
   }
 
   private boolean has(Trait trait) {

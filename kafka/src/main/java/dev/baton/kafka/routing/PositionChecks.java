@@ -1,7 +1,5 @@
 package dev.baton.kafka.routing;
 
-import dev.baton.core.api.Catalog;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
@@ -35,14 +33,13 @@ public final class PositionChecks {
 
   /**
    * Nothing in Metadata tells a consumer from a producer, and one answer with epochs would start
-   * the race. So would a node of an earlier release, which is why this waits for the level.
+   * the race.
    */
-  public static boolean hidesEpochs(ClientProfile client, short metadataVersion, Catalog catalog) {
+  public static boolean hidesEpochs(ClientProfile client, short metadataVersion) {
     return metadataVersion >= METADATA_OF_JAVA_4
         && client.has(Trait.RACES_WITH_VALIDATION)
         && client.produceVersion() < 0
-        && !client.clientId().startsWith("producer-")
-        && catalog.featureLevel() >= FeatureLevel.PROOFS;
+        && !client.clientId().startsWith("producer-");
   }
 
   /** The wall-clock time until which even such a client is shown the partition's epoch. */

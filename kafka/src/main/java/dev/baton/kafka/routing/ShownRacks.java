@@ -27,14 +27,13 @@ public final class ShownRacks {
       return false;
     }
     return client.has(Trait.REJOINS_AT_REFRESHED_RACKS)
-        ? isSteadyFrom(FeatureLevel.STEADY_RACKS_IN_LIBRDKAFKA, catalog)
+        ? catalog.featureLevel() >= FeatureLevel.STEADY_RACKS_IN_LIBRDKAFKA && isAlone(catalog)
         : mayBeLeftOut(client, catalog) && mayBeJavaConsumer(client, request);
   }
 
   /** Whether they are for some Java clients, and this is one of that library. */
   public static boolean mayBeLeftOut(ClientProfile client, Catalog catalog) {
-    return client.has(Trait.REJOINS_AT_NEW_RACKS)
-        && isSteadyFrom(FeatureLevel.STEADY_RACKS, catalog);
+    return client.has(Trait.REJOINS_AT_NEW_RACKS) && isAlone(catalog);
   }
 
   /** An admin client never allows new topics where it asks for partitions. */
@@ -44,7 +43,7 @@ public final class ShownRacks {
             || (request.allowAutoTopicCreation() && !client.clientId().contains("producer")));
   }
 
-  private static boolean isSteadyFrom(int level, Catalog catalog) {
-    return catalog.featureLevel() >= level && !Adoptions.isJoined(catalog.adoptedKafka());
+  private static boolean isAlone(Catalog catalog) {
+    return !Adoptions.isJoined(catalog.adoptedKafka());
   }
 }

@@ -2,6 +2,8 @@ package dev.baton.kafka.transaction;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
+import dev.baton.groups.proto.Origin;
+import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.kafka.clients.ClientLibrary.Redirection;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
@@ -37,7 +39,7 @@ public final class TransactionApi {
   private final Mirror mirror;
   private final GroupHandler coordinators;
   private final Detours detours;
-  private final TransactionGate gate;
+
   private final WakeUps wakeUps;
 
   public TransactionApi(
@@ -46,7 +48,6 @@ public final class TransactionApi {
     this.mirror = mirror;
     this.coordinators = coordinators;
     this.detours = detours;
-    this.gate = new TransactionGate(mirror);
   }
 
   /** Takes a lookup of any type of coordinator. */
@@ -59,9 +60,7 @@ public final class TransactionApi {
   }
 
   public void serve(Exchange exchange, ApiMessage request) {
-    if (!gate.admits(exchange, request)) {
-      return;
-    }
+
     Client client = exchange.client();
     client
         .profile()
@@ -79,7 +78,8 @@ public final class TransactionApi {
       coordinators.serve(exchange, request);
     } else {
       detours.refused(client, successor);
-      exchange.answer(TransactionGate.failure(exchange, request, Errors.NOT_COORDINATOR));
+      var call = new ClientCall(Origin.getDefaultInstance(), exchange.version(), request);
+      exchange.answer(call.failure(Errors.NOT_COORDINATOR));
     }
   }
 

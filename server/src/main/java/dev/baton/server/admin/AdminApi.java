@@ -50,8 +50,9 @@ public final class AdminApi {
   private final Users users;
   private final Supplier<Optional<String>> whyNotServing;
   private final Supplier<Optional<String>> whyNotCaughtUp;
+  private final Supplier<Optional<String>> whyBelowOldestLevel;
 
-  /** The node is ready while both suppliers give nothing. They run on the loop too. */
+  /** The node is ready while the suppliers give nothing. They run on the loop too. */
   public AdminApi(
       Executor protocolLoop,
       Operator operator,
@@ -59,7 +60,9 @@ public final class AdminApi {
       Monitor monitor,
       Users users,
       Supplier<Optional<String>> whyNotServing,
-      Supplier<Optional<String>> whyNotCaughtUp) {
+      Supplier<Optional<String>> whyNotCaughtUp,
+      Supplier<Optional<String>> whyBelowOldestLevel) {
+    this.whyBelowOldestLevel = whyBelowOldestLevel;
     this.monitor = monitor;
     this.users = users;
     this.protocolLoop = protocolLoop;
@@ -96,7 +99,11 @@ public final class AdminApi {
     var answer = new CompletableFuture<Answer>();
     protocolLoop.execute(
         () -> {
-          if (request.route().isChange() && !request.sender().isWaiting()) {
+          Optional<String> tooEarly =
+              request.route().needsOldestLevel() ? whyBelowOldestLevel.get() : Optional.empty();
+          if (tooEarly.isPresent()) {
+            answer.complete(Answer.of(Replies.of(Status.NOT_YET, tooEarly.get())));
+          } else if (request.route().isChange() && !request.sender().isWaiting()) {
             answer.complete(Answer.of(Replies.of(Status.NOT_YET, Sender.GAVE_UP)));
           } else if (!answer.isDone()) {
             action.run(answer::complete);
@@ -117,7 +124,10 @@ public final class AdminApi {
       case HEALTH -> done -> done.accept(Answer.of(Replies.OK));
       case READY ->
           done ->
-              done.accept(unless(whyNotServing.get().or(whyNotCaughtUp), Answer.of(Replies.OK)));
+              done.accept(
+                  unless(
+                      whyBelowOldestLevel.get().or(whyNotServing).or(whyNotCaughtUp),
+                      Answer.of(Replies.OK)));
       case STATUS -> done -> operator.status(status -> done.accept(new Answer(OK, status)));
       case PARTITIONS -> done -> operator.partitions(all -> done.accept(new Answer(OK, all)));
       case MOVE_STATUS -> done -> operator.moveStatus(move -> done.accept(report(move)));

@@ -77,6 +77,14 @@ public enum AdminRoute {
         && this != CHECK_STOP;
   }
 
+  /** Whether it is refused below the oldest feature level. The other changes lead up to that. */
+  boolean needsOldestLevel() {
+    return switch (this) {
+      case INIT, RECOVER, ABANDON, HALT_UPGRADE, CANCEL_UPGRADE, RAISE_LEVEL -> false;
+      default -> isChange();
+    };
+  }
+
   /** An upgrade's driver asks several times a second, and its start is on record. */
   boolean isRecorded() {
     return isChange() && this != ADVANCE_UPGRADE;

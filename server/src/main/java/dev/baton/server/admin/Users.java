@@ -5,7 +5,6 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Sender;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.NodeInfo;
@@ -48,23 +47,20 @@ public record Users(Broker broker, boolean enforced) {
   AdminApi.Action set(byte[] body, Sender sender) {
     AccessChange change = setting(body).get();
     return done ->
-        obstacleTo(change)
+        obstacle()
             .ifPresentOrElse(
                 reason -> done.accept(Answer.of(Replies.refused(reason))),
                 () -> broker.changeAccess(change, sender, reply -> done.accept(Answer.of(reply))));
   }
 
-  private Optional<String> obstacleTo(AccessChange change) {
+  private Optional<String> obstacle() {
     if (!enforced
         || (broker.catalog().access().users().isEmpty()
             && broker.brokers().stream().anyMatch(Users::lacksLogins))) {
       return Optional.of(
           "set kafka.sasl on every node first, or add a listener with logins: with users, a node without any serves nobody");
     }
-    return change.getUsers(0).getExternal()
-            && broker.catalog().featureLevel() < FeatureLevel.ADOPTION
-        ? Optional.of("a user without a password needs feature level " + FeatureLevel.ADOPTION)
-        : Optional.empty();
+    return Optional.empty();
   }
 
   /** Nodes before 0.7.0 do not say. */

@@ -495,9 +495,10 @@ class AbandonStoriesTest extends Stories {
     demandThatNoNewRecordIsSkipped();
   }
 
-  @Test
-  void survivorsOnTheDisksOfALevelWithoutGapsRaiseIt() {
-    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.STEADY_AGES));
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.STEADY_AGES, FeatureLevel.OLDEST - 1})
+  void survivorsOnDisksFromBelowTheOldestLevelRaiseIt(int level) {
+    start(Layout.of(3, 3), 1, it -> it.foundAt(level));
     scenario.write(partition, 10);
     wires.drop((_, _, message) -> message.hasHistoryHeld());
     scenario.startMove(OLD, NEW);

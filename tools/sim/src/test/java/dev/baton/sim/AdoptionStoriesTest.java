@@ -181,11 +181,10 @@ class AdoptionStoriesTest extends Stories {
     assertThat(replies.getFirst().getOffset()).isEqualTo(1);
   }
 
-  /** At level 9 the fold lists wrong aborts, as that release did. */
   @ParameterizedTest
-  @CsvSource({"9, true, 4", "9, false, 5", "10, true, 4", "10, false, 5"})
-  void aMarkerThatKafkaHasCleanedKeepsItsMeaning(int level, boolean commit, int deltaBytes) {
-    startAt(level, Map.of());
+  @CsvSource({"true, 4", "false, 5"})
+  void aMarkerThatKafkaHasCleanedKeepsItsMeaning(boolean commit, int deltaBytes) {
+    startAt(FeatureLevel.OLDEST, Map.of());
     Transaction name = SampleTransactions.name(7, 0, 0);
     copy(partition, 1, SampleTransactions.batch(name, 0).getPayload(), true);
     copy(partition, 2, SampleTransactions.cleanedMarker(name, commit, deltaBytes), true);
@@ -198,8 +197,7 @@ class AdoptionStoriesTest extends Stories {
 
     assertThat(got.batches()).hasSize(2);
     assertThat(got.aborted()).hasSize(commit ? 0 : 1);
-    assertThat(via.broker().stability(partition).abortedBefore())
-        .isEqualTo(commit && level == 10 ? 0 : 3);
+    assertThat(via.broker().stability(partition).abortedBefore()).isEqualTo(commit ? 0 : 3);
   }
 
   @Test

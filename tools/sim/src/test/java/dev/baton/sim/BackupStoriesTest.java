@@ -158,7 +158,7 @@ class BackupStoriesTest extends MarkerStories {
   }
 
   @Test
-  void backupsOfTheLastReleaseWaitForEveryNodeToRunThisOneAndRaiseTheLevel() throws IOException {
+  void backupsFromBelowTheOldestLevelAreRebuiltOnceItIsRaised() throws IOException {
     start(Layout.of(3, 0), 1, it -> it.foundAt(FeatureLevel.REBUILT_CHUNKS - 1));
     scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
     other = scenario.createTopic("other", 1);
@@ -166,20 +166,9 @@ class BackupStoriesTest extends MarkerStories {
     Map<Machine, MemoryDisk> before = backUp();
     Map<Machine, MemoryDisk> after = passAndBackUp();
     Machine best = leader();
-    Machine upgraded = follower(0);
     for (Machine member : members()) {
       member.restore(mixed((member.equals(best) ? after : before).get(member), before.get(member)));
-    }
-    upgraded.install("next", FeatureLevel.LATEST);
-    realm.heal();
-    scenario.runFor(3_000);
-
-    scenario.runUntil(
-        "it is refused",
-        () -> scenario.askToRecover(upgraded, true).toString().contains("with this build"));
-    for (Machine machine : realm.allBut(List.of(upgraded))) {
-      machine.kill();
-      machine.install("next", FeatureLevel.LATEST);
+      member.install("next", FeatureLevel.LATEST);
     }
     recover();
 

@@ -73,10 +73,9 @@ class EnrolmentStoriesTest extends TransactionStories {
     assertThat(committedRecords()).containsExactly(1);
   }
 
-  /** At this level, only the coordinator can keep it out. */
   @Test
   void aLateBatchDoesNotBringARecreatedTopicIntoATransactionThatNeverHadIt() {
-    startWithPorts(Layout.of(3, 0), it -> it.foundAt(FeatureLevel.TRANSACTIONS));
+    startWithPorts(Layout.of(3, 0), it -> it.foundAt(FeatureLevel.OLDEST));
     kafka.createTopic("audit", 1, Map.of());
     recreateTopic();
     TransactionalProducer producer = begin(Library.LIBRDKAFKA);

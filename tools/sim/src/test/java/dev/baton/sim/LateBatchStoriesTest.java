@@ -14,7 +14,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Producers without KIP-890, whose batches do not say which transaction they belong to. */
@@ -138,10 +137,9 @@ class LateBatchStoriesTest extends TransactionStories {
     assertThat(kafka.clients().checks().end(LEDGER)).as("a record and its marker").isEqualTo(2);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.TRANSACTIONS, FeatureLevel.WHOLE_TRANSACTIONS})
-  void anAbortedBatchDoesNotVouchForTheNextWithItsSequence(int level) {
-    startWithPorts(Layout.of(3, 0), it -> it.foundAt(level));
+  @Test
+  void anAbortedBatchDoesNotVouchForTheNextWithItsSequence() {
+    startWithPorts(Layout.of(3, 0), it -> it.foundAt(FeatureLevel.OLDEST));
     TransactionalProducer producer = begin(Library.LIBRDKAFKA);
     succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
     producer.send(LEDGER, ONE_RECORD, _ -> {});

@@ -768,9 +768,10 @@ class RecoveryStoriesTest extends Stories {
         .isEqualTo("no disk of cluster new is left: stop its nodes, and run 'baton abandon new'");
   }
 
-  @Test
-  void aRealmOfTheEarlierReleaseIsRecoveredOnceItsNodesHaveThisBuild() {
-    begin(Layout.of(3, 0), it -> it.foundAt(FeatureLevel.STEADY_AGES));
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.STEADY_AGES, FeatureLevel.OLDEST - 1})
+  void aRealmOfAnEarlierReleaseIsRecoveredOnceItsNodesHaveThisBuild(int level) {
+    begin(Layout.of(3, 0), it -> it.foundAt(level));
     write(3);
     Machine survivor = leader();
     lose(scenario.followers(partition));

@@ -2,15 +2,11 @@ package dev.baton.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
-import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.client.ScriptedProducer;
-import dev.baton.sim.world.Layout;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -82,16 +78,6 @@ class RefusalStoriesTest extends Stories {
 
     assertThat(producer.send(0, leader(), it -> it.setProducerEpoch(1)).filter(Replies::isOk))
         .isPresent();
-  }
-
-  @Test
-  void nothingIsLoggedThatTheLastReleaseCouldNotFold() {
-    start(Layout.roomy(3, 0), 1, it -> it.foundAt(FeatureLevel.PROOFS - 1));
-    BooleanSupplier logged = sent(appending(Entry::hasRefuse));
-
-    awaitVerdictOnGap(new ScriptedProducer(scenario, partition), 1);
-
-    assertThat(logged.getAsBoolean()).isFalse();
   }
 
   private void awaitVerdictOnGap(ScriptedProducer producer, int sequence) {

@@ -604,32 +604,6 @@ class UpgradeStoriesTest extends MaintenanceStories {
     scenario.recover();
   }
 
-  @Test
-  void aNodeStartedAmongBuildsThatAreTooOldNamesTheStepAndStopsNobody() {
-    start(Layout.of(3, 0), 1, it -> it.foundAt(FeatureLevel.FENCES));
-    Machine early = realm.machines().getLast();
-
-    restartWith(early, "new", FeatureLevel.LATEST);
-
-    scenario.runUntil("it gives up", () -> early.process() == null);
-    assertThat(early.lastRefusal()).contains("first upgrade to a build of feature level 5");
-    scenario.write(partition, 3);
-  }
-
-  @Test
-  void aRealmThatIsStartedWholeOnOldDisksRaisesItselfToTheOldestLevel() {
-    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.FENCES));
-    scenario.write(partition, 3);
-    realm.machines().forEach(Machine::kill);
-
-    realm.machines().forEach(machine -> machine.install("new", FeatureLevel.LATEST));
-    realm.machines().forEach(Machine::start);
-    scenario.recover();
-
-    assertThat(realm.machines())
-        .allMatch(machine -> machine.process().status().featureLevel() == FeatureLevel.OLDEST);
-  }
-
   private void keepWriting(Producer producer) {
     if (producer.isDrained()) {
       producer.produce(1);

@@ -239,6 +239,10 @@ public final class Incarnation {
     return node.whyNotCaughtUp();
   }
 
+  public Optional<String> whyBelowOldestLevel() {
+    return node.whyBelowOldestLevel();
+  }
+
   public MetricsSource metricsSource() {
     return node.metricsSource();
   }
