@@ -295,14 +295,17 @@ final class Windows {
   /**
    * A history can take hours to copy, and a source is relieved only as its leaders go. But a
    * partition that is half moved depends on both clusters, so leaders go far ahead of the copy only
-   * where the target has room to catch up, or the source needs it.
+   * where the target has room to catch up, or the source needs it. A standby keeps the history
+   * whether or not it is handed the partition, so waiting would spare it nothing.
    */
   private int halfMoved(Proposal proposal, int node) {
     Room room = directory.usualRoom(node);
     Room source = directory.usualRoom(proposal.item().route().getLeader());
     // A target's copies take whatever is spare, and yield it to the leaders that it is given.
     boolean runsAhead =
-        source.least() < NEARLY_FULL || Math.min(room.disk(), room.link()) >= ROOM_TO_RUN_AHEAD;
+        source.least() < NEARLY_FULL
+            || Math.min(room.disk(), room.link()) >= ROOM_TO_RUN_AHEAD
+            || Routes.isStandby(proposal.item().route(), node);
     if (!proposal.plan().getTarget().getNodesList().contains(node)
         || (runsAhead && !proposal.plan().getCopyFirst())) {
       return Integer.MAX_VALUE;

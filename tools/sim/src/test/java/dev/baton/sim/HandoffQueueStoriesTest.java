@@ -66,6 +66,26 @@ class HandoffQueueStoriesTest extends MaintenanceStories {
     scenario.runUntil("all have moved", () -> count(on(OLD)) == 0);
   }
 
+  /** A release waits for the standbys to read all their history, which can take hours. */
+  @Test
+  void theWayBackFromAHoldWaitsForNoReleaseWhereTheDisksAreShort() {
+    start(3, 3, 90);
+    scenario.clients().partitions().forEach(it -> scenario.write(it, 1));
+    var held = new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of());
+    scenario.order("start move", (operator, done) -> operator.startMove(held, done));
+    new Recovery(scenario).demandThatTheMoveEnds();
+    writeSteadily(new Producer(scenario.clients(), partition));
+    realm.cluster(OLD).forEach(it -> it.drive().slowDownEvenly(300));
+    wires.drop((_, _, message) -> message.hasHistoryHeld());
+    scenario.runFor(5_000);
+
+    scenario.order("move back", (operator, done) -> operator.moveBack(List.of(), done));
+    scenario.runFor(20_000);
+
+    awaitRoutes("all have gone back", () -> count(on(NEW)) == 0);
+    assertThat(count(Route::getUnreleased)).isEqualTo(90);
+  }
+
   @Test
   void aPartitionThatHasLostAMemberMovesFirst() {
     start(6, 3, 120);
