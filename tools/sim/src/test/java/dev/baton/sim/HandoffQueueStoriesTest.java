@@ -76,7 +76,7 @@ class HandoffQueueStoriesTest extends MaintenanceStories {
     new Recovery(scenario).demandThatTheMoveEnds();
     writeSteadily(new Producer(scenario.clients(), partition));
     realm.cluster(OLD).forEach(it -> it.drive().slowDownEvenly(300));
-    wires.drop((_, _, message) -> message.hasHistoryHeld());
+    wires.alter((_, _, it) -> it.hasHistoryHeld(), it -> it.toBuilder().clearLeg().build());
     scenario.runFor(5_000);
 
     scenario.order("move back", (operator, done) -> operator.moveBack(List.of(), done));
