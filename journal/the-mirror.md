@@ -75,7 +75,7 @@ give it only a little work at a time (`Admission`).
 2. On the protocol loop, `Calls` serves it, forwards it to the leader, or holds it briefly while there is none. Batches without
    sequence numbers go to one place at a time (`BatchLines`), outlast a link's reset (`NumberedCalls`), and are refused if their
    producer has gone on without them (`FormerLeaders`).
-3. The leader encodes the entry once, into a pooled buffer (`DataService`). It copies those bytes to its journal and to
+3. The leader encodes the entry once, into a pooled buffer (`BatchService`). It copies those bytes to its journal and to
    each member's link at the same time (`Leadership`). A follower copies them to its own journal, and acknowledges after
    the sync (`Follower`). A whole turn's acknowledgements wait for it together (`SyncWaiters`).
 4. Once a quorum has synced the entry, each replica folds it in (`DataContent`). Only then is it deduplicated, given

@@ -2,7 +2,8 @@ package dev.baton.core.model;
 
 /**
  * The feature levels that this build supports. What an older build could not read ships dormant,
- * and is written only once the operator has raised the realm's level.
+ * and is written only once the operator has raised the realm's level. journal/upgrade-in-place.md
+ * lists what each level writes.
  */
 public final class FeatureLevel {
 
@@ -12,22 +13,22 @@ public final class FeatureLevel {
   /** Producers age by the time that leaders measure, and not by their wall clocks. */
   public static final int STEADY_AGES = 3;
 
-  /** Late requests and forgotten producers are fenced. See docs/formats.md. */
+  /** Late requests and forgotten producers are fenced. */
   public static final int FENCES = 4;
 
   /** A revocation waits for every cluster, so that each can renew its nodes' leases by itself. */
   public static final int CLUSTER_LEASES = 5;
 
-  /** Deletions, refusals and placements rest on logged facts. See docs/formats.md. */
+  /** Deletions, refusals and placements rest on logged facts. */
   public static final int PROOFS = 6;
 
-  /** Topics can be compacted. See docs/formats.md for the rest. */
+  /** Topics can be compacted. */
   public static final int COMPACTION = 7;
 
-  /** Producers can use transactions. See docs/formats.md for the rest. */
+  /** Producers can use transactions. */
   public static final int TRANSACTIONS = 8;
 
-  /** Partitions can be adopted from Apache Kafka. See docs/formats.md for the rest. */
+  /** Partitions can be adopted from Apache Kafka. */
   public static final int ADOPTION = 9;
 
   /** Imports parse Kafka's markers, and forget the producers that Kafka has forgotten. */
