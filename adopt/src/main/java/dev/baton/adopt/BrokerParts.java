@@ -44,7 +44,9 @@ final class BrokerParts implements Parts {
     standbyPort = new StandbyPort(broker, standbys);
     importer = Importer.start(broker, adopter, kafka, standbys, loop);
     groups = new GroupImport(broker, adopter, kafka, relay, importer);
-    outlook = new Outlook(broker, adopter, kafka, survey, groups::routeOf, listeners, loop);
+    outlook =
+        new Outlook(
+            broker, adopter, kafka, survey, groups::routeOf, Optional.empty(), listeners, loop);
     adopter.attach(outlook);
     envoy = new Envoy(broker, adopter, kafka, outlook, listeners, loop);
     envoy.start();

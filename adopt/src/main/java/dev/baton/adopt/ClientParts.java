@@ -52,12 +52,21 @@ final class ClientParts implements Parts {
     this.adopter = adopter;
     survey = new KafkaSurvey(kafka);
     relay = new KafkaRelay(kafka);
-    outlook = new Outlook(broker, adopter, kafka, survey, _ -> Optional.empty(), listeners, loop);
+    fences = new Fences(broker, adopter, kafka, loop);
+    outlook =
+        new Outlook(
+            broker,
+            adopter,
+            kafka,
+            survey,
+            _ -> Optional.empty(),
+            Optional.of(fences.groups()),
+            listeners,
+            loop);
     adopter.attach(outlook);
     adopter.attach(new ClientSource(broker, kafka, loop));
     deletions = new TopicDeletions(broker, adopter, kafka, loop);
     retention = new RetentionChanges(broker, adopter, kafka, loop);
-    fences = new Fences(broker, adopter, kafka, loop);
     envoy = new ClientEnvoy(broker, adopter, kafka, outlook, fences.writers(), fences.groups());
     envoy.start();
   }

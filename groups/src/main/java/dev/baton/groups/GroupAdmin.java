@@ -8,7 +8,6 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.KeyedWrite;
-import dev.baton.groups.adopted.SourceGate;
 import dev.baton.groups.offsets.Committers;
 import dev.baton.groups.offsets.GroupTopicIndex;
 import dev.baton.groups.offsets.OffsetCleaner;
@@ -219,7 +218,7 @@ final class GroupAdmin {
   private void sweep() {
     sweeper = scheduler.after(sweepIntervalMs, this::sweep);
     AdoptedKafka adopted = broker.catalog().adoptedKafka();
-    if (Adoptions.hasGroupsOnKafka(adopted) || SourceGate.isNeeded(adopted)) {
+    if (Adoptions.hasGroupsOnKafka(adopted) || Adoptions.isFronted(adopted)) {
       return; // A group whose offsets are still being imported would look unused.
     }
     broker

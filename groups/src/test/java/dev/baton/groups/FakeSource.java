@@ -22,6 +22,11 @@ final class FakeSource {
   String topic = Connection.TOPIC;
   boolean isDown;
   boolean isTopicDeleted;
+  boolean hasConsumerProtocol = true;
+
+  /** Whether it has had a classic member, so that Kafka dates its offsets by the last leave. */
+  boolean hasProtocolType;
+
   private final FakeClock clock;
   private boolean hasConsumers;
   private FakeNode holder;
@@ -33,6 +38,7 @@ final class FakeSource {
   /** A consumer's. It returns whether Kafka lets it in. */
   boolean join() {
     hasConsumers = holder == null;
+    hasProtocolType = true;
     return hasConsumers;
   }
 
@@ -52,12 +58,48 @@ final class FakeSource {
     return holder != null;
   }
 
+  /** A join that a paused node had in hand. */
+  void joinLate(FakeNode node) {
+    holder = node;
+    hasProtocolType = true;
+  }
+
+  private SourceGroups.Standing standing() {
+    if (isHeld() || hasConsumers) {
+      return isHeld() ? SourceGroups.Standing.HELD : SourceGroups.Standing.HAS_MEMBERS;
+    }
+    return hasProtocolType
+        ? SourceGroups.Standing.DATED_BY_LAST_LEAVE
+        : SourceGroups.Standing.DATED_BY_COMMITS;
+  }
+
   void expireBatonsSession() {
     holder = null;
   }
 
   SourceGroups seenBy(FakeNode node) {
     return new SourceGroups() {
+      @Override
+      public void describe(String group, Consumer<Standing> done, Consumer<Failure> failed) {
+        arrive(
+            failed,
+            () -> {
+              Standing found = standing();
+              clock.after(WAY_MS, () -> done.accept(found));
+            });
+      }
+
+      @Override
+      public void dateByCommits(String group, Runnable done, Consumer<Failure> failed) {
+        arrive(
+            failed,
+            () -> {
+              boolean works = hasConsumerProtocol && !isHeld();
+              hasProtocolType &= !works;
+              clock.after(WAY_MS, works ? done : () -> failed.accept(new Failure("refused")));
+            });
+      }
+
       @Override
       public void read(String group, Consumer<List<Position>> done, Consumer<Failure> failed) {
         arrive(failed, () -> answerOffsets(done));
@@ -72,6 +114,7 @@ final class FakeSource {
                 clock.after(WAY_MS, () -> failed.accept(Failure.HAS_MEMBERS));
               } else {
                 holder = node;
+                hasProtocolType = true;
                 answerOffsets(done);
               }
             });

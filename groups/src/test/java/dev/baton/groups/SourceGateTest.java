@@ -13,6 +13,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.adopted.SourceGate;
 import dev.baton.groups.proto.SourceCall;
+import dev.baton.groups.shard.ShardLog;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.Test;
 /** The rules and crash stories of journal/fencing-a-source.md, for groups. */
 final class SourceGateTest extends RealmFixture {
   /** Longer than any pass takes here. */
-  private static final int STEPS_MS = 24;
+  private static final int STEPS_MS = 36;
 
   private final FakeSource kafka = new FakeSource(realm.clock);
 
@@ -302,8 +303,7 @@ final class SourceGateTest extends RealmFixture {
     afterEachStep(
         story -> {
           story.client.commit(Member.NONE, 50);
-          story.order(GroupOrder.Kind.HAND_BACK);
-          var _ = story.send(SourceCall.newBuilder().setTake(GROUP));
+          story.beginHandBack();
         },
         story -> {
           // A consumer gets in as soon as it can, and goes on.
@@ -371,6 +371,186 @@ final class SourceGateTest extends RealmFixture {
   }
 
   @Test
+  void aLapseUndoesNoRewindUntilTheGroupHasCaughtUp() {
+    Map.of(60L, 60L, 95L, 100L)
+        .forEach(
+            (reached, expected) -> {
+              var story = new SourceGateTest();
+              story.client.commit(Member.NONE, 90);
+              story.client.commitPatiently(Member.NONE, 50);
+              story.shard.handOff(story.realm.two);
+              var next = new Connection(story.realm.two);
+              assertThat(next.commitPatiently(Member.NONE, reached)).isEqualTo(Errors.NONE);
+              story.kafka.expireBatonsSession();
+              story.kafka.commit(100);
+
+              story.handBack();
+
+              assertThat(story.kafka.offsets).isEqualTo(Map.of(0, expected));
+            });
+  }
+
+  @Test
+  void aLapseUndoesNoDeletionOnBatonAndNoRewindOnKafka() {
+    kafka.offsets.put(1, 7L);
+    assertThat(Replies.isOk(take())).isTrue();
+    deleteOffset(1);
+    kafka.expireBatonsSession();
+    kafka.commit(20);
+
+    handBack();
+
+    assertThat(kafka.offsets).isEqualTo(Map.of(0, 20L));
+  }
+
+  @Test
+  void aGroupThatCameLoweredDoesNotReadKafkasRecordsAgainUnlessItWasRewound() {
+    Map.of(35L, 40L, 10L, 10L)
+        .forEach(
+            (committed, expected) ->
+                afterEachStep(
+                    story -> {
+                      story.realm.comparison = Reply.newBuilder().setSameTo(30).build();
+                      assertThat(story.client.commit(Member.NONE, committed))
+                          .isEqualTo(Errors.NONE);
+                      story.beginHandBack();
+                    },
+                    story -> {
+                      story.handBack();
+                      assertThat(story.kafka.offsets).isEqualTo(Map.of(0, expected));
+                    }));
+  }
+
+  @Test
+  void aCommitOfRecordsThatKafkaHasLostSinceIsLoweredThere() {
+    assertThat(Replies.isOk(take())).isTrue();
+    realm.comparison = Reply.newBuilder().setSameTo(30).build();
+
+    handBack();
+
+    assertThat(kafka.offsets).isEqualTo(Map.of(0, 30L));
+  }
+
+  @Test
+  void aBackupOutlivesItsTopicOnKafkaAndTakesNoGroup() {
+    backUp();
+    kafka.commit(41);
+    backUp();
+    assertThat(kafka.isHeld()).isFalse();
+
+    kafka.offsets.clear();
+    backUp();
+    kafka.isTopicDeleted = true;
+
+    assertThat(settle()).isEqualTo(Replies.OK);
+    retire();
+    assertThat(client.committed()).isEqualTo(41);
+  }
+
+  @Test
+  void aBackupReplacesWhatAReaderHasCopiedSinceTheLast() {
+    backUp();
+    kafka.commit(90);
+    client.committed();
+    kafka.commit(40);
+
+    backUp();
+
+    retire();
+    assertThat(client.committed()).isEqualTo(40);
+  }
+
+  @Test
+  void aCopyDoesNotOutliveItsGroupOnKafka() {
+    backUp();
+    kafka.offsets.clear();
+
+    assertThat(settle()).isEqualTo(Replies.OK);
+
+    retire();
+    assertThat(client.committed()).isEqualTo(-1);
+  }
+
+  @Test
+  void afterTheReleaseAGroupThatIsHalfTakenIsNamedAndNeverGivenUp() {
+    order(GroupOrder.Kind.ALL_TAKEN);
+    kafka.join();
+    assertThat(Replies.isOk(take())).isFalse();
+    realm.clock.advance(60_000);
+    assertThat(settle().getReason()).contains(GROUP);
+    assertThat(kafka.notes.get(realm.one)).contains("since the release");
+
+    kafka.leave();
+    realm.clock.advance(3_000);
+
+    assertThat(settle()).isEqualTo(Replies.OK);
+    retire();
+    assertThat(client.committed()).isEqualTo(40);
+  }
+
+  @Test
+  void aGroupThatOnlyAssignsIsDatedByItsCommitsAgainOnceItIsBack() {
+    afterEachStep(
+        story -> {
+          story.client.commit(Member.NONE, 50);
+          story.beginHandBack();
+        },
+        story -> {
+          story.handBack();
+          assertThat(story.kafka.hasProtocolType).isFalse();
+        });
+  }
+
+  @Test
+  void whereKafkaCannotDoThatTheStatusNamesItUntilItIsRecreated() {
+    kafka.hasConsumerProtocol = false;
+    client.commit(Member.NONE, 50);
+    handBack();
+    shard.handOff(realm.two);
+    realm.clock.advance(2 * 3_600_000);
+    assertThat(kafka.notes.get(realm.two)).contains(GROUP, "only assigns");
+
+    kafka.hasProtocolType = false;
+    realm.clock.advance(21_000);
+
+    assertThat(kafka.notes.get(realm.two)).isEmpty();
+  }
+
+  @Test
+  void aGroupThatHasHadMembersOnEitherSideIsNotNamed() {
+    List<Consumer<SourceGateTest>> pasts =
+        List.of(it -> it.kafka.hasProtocolType = true, it -> it.client.join());
+    for (Consumer<SourceGateTest> past : pasts) {
+      var story = new SourceGateTest();
+      story.kafka.hasConsumerProtocol = false;
+      past.accept(story);
+      assertThat(Replies.isOk(story.take())).isTrue();
+
+      story.handBack();
+      story.realm.clock.advance(1_000);
+
+      assertThat(story.kafka.notes.get(story.realm.one)).isEmpty();
+    }
+  }
+
+  @Test
+  void aJoinThatComesAfterTheLeaveIsUndoneAndTheRecordGoesInTheEnd() {
+    client.commit(Member.NONE, 50);
+    handBack();
+    shard.handOff(realm.two);
+    realm.clock.advance(60_000);
+
+    kafka.joinLate(realm.one);
+    realm.clock.advance(21_000);
+
+    assertThat(kafka.isHeld()).isFalse();
+    assertThat(kafka.hasProtocolType).isFalse();
+    assertThat(shard.state.keySet()).anyMatch(it -> it.startsWith(ShardLog.SIDES_PREFIX));
+    realm.clock.advance(3_600_000);
+    assertThat(shard.state.keySet()).noneMatch(it -> it.startsWith(ShardLog.SIDES_PREFIX));
+  }
+
+  @Test
   void aShardThatHasLostItsDisksImportsNothingAgain() {
     List<Consumer<SourceGateTest>> firstSteps =
         List.of(it -> new Connection(it.realm.two).committed(), SourceGateTest::take, _ -> {});
@@ -396,8 +576,7 @@ final class SourceGateTest extends RealmFixture {
     kafka.isDown = true;
     var join = sendJoin();
 
-    realm.kafka.setRetired(true);
-    realm.publish();
+    retire();
 
     assertThat(client.await(join).errorCode()).isEqualTo(Errors.MEMBER_ID_REQUIRED.code());
   }
@@ -496,6 +675,24 @@ final class SourceGateTest extends RealmFixture {
 
   private Reply take() {
     return client.await(send(SourceCall.newBuilder().setTake(GROUP)));
+  }
+
+  private void backUp() {
+    assertThat(client.await(send(SourceCall.newBuilder().setBackUp(GROUP)))).isEqualTo(Replies.OK);
+  }
+
+  private Reply settle() {
+    return client.await(send(SourceCall.newBuilder().setSettle(true)));
+  }
+
+  private void retire() {
+    realm.kafka.setRetired(true);
+    realm.publish();
+  }
+
+  private void beginHandBack() {
+    order(GroupOrder.Kind.HAND_BACK);
+    var _ = send(SourceCall.newBuilder().setTake(GROUP));
   }
 
   private void handBack() {

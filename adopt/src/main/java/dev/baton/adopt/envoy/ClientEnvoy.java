@@ -69,6 +69,9 @@ public final class ClientEnvoy {
     Optional<String> lostOnKafka = Optional.empty();
     boolean isAllOnKafka = true;
 
+    /** Whether a topic is cut, or about to be, so that it would outlive its deletion on Kafka. */
+    boolean hasCuts;
+
     Sweep(List<Topic> topics, long moveId) {
       this.moveId = moveId;
       this.topics = topics.iterator();
@@ -195,6 +198,7 @@ public final class ClientEnvoy {
     }
 
     steps.unstarted().forEach(this::startCopy);
+    sweep.hasCuts |= steps.writers() != FrontSteps.Writers.LET_IN;
     // Baton would not honour the topic's configs, so its writers may as well go on.
     Optional<String> objection =
         steps.awaitingFence().findAny().flatMap(it -> outlook.objectionToCut(topic, it));
@@ -206,6 +210,7 @@ public final class ClientEnvoy {
       sweep.note(topic.getName(), obstacle.get());
     } else if (steps.writers() == FrontSteps.Writers.SHUT_OUT
         && steps.isQuiet()
+        && groups.isBackedUp(move.getId())
         && cutsAllowed > 0) {
       steps.awaitingFence().filter(_ -> adopter.allowsCuts()).forEach(this::allowCut);
     }
@@ -261,9 +266,10 @@ public final class ClientEnvoy {
 
   private Optional<String> steerGroups(Move move) {
     if (!Adoptions.isLeaving(move)) {
-      return Adoptions.takesGroups(move)
-          ? groups.takeAll(move.getId())
-          : groups.admit(move.getId());
+      Optional<String> obstacle =
+          Adoptions.takesGroups(move) ? groups.takeAll(move.getId()) : groups.admit(move.getId());
+      Optional<String> ofBackups = lastSweep.hasCuts ? groups.backUp() : Optional.empty();
+      return ofBackups.or(() -> obstacle);
     }
     if (!lastSweep.isAllOnKafka) {
       return Optional.of("the groups go back once Kafka takes the writes of every partition");

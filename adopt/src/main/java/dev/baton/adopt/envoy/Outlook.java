@@ -15,6 +15,7 @@ import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.api.GroupFence;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.CutWindow;
@@ -61,6 +62,7 @@ public final class Outlook implements Adopter.KafkaSide {
   private final KafkaSurvey survey;
   private final LogComparisons logs;
   private final Function<KafkaPartition, Optional<Route>> groupRoutes;
+  private final Optional<GroupFence> groupFence;
   private final OwnListeners listeners;
   private final Executor loop;
   private final LateChanges lateChanges = new LateChanges();
@@ -78,6 +80,7 @@ public final class Outlook implements Adopter.KafkaSide {
       KafkaCluster kafka,
       KafkaSurvey survey,
       Function<KafkaPartition, Optional<Route>> groupRoutes,
+      Optional<GroupFence> groupFence,
       OwnListeners listeners,
       Executor loop) {
     this.broker = broker;
@@ -85,6 +88,7 @@ public final class Outlook implements Adopter.KafkaSide {
     this.kafka = kafka;
     this.survey = survey;
     this.groupRoutes = groupRoutes;
+    this.groupFence = groupFence;
     this.logs = new LogComparisons(broker, kafka, loop);
     this.listeners = listeners;
     this.loop = loop;
@@ -223,6 +227,14 @@ public final class Outlook implements Adopter.KafkaSide {
                 isAsClient()
                     ? uncopiedTopic(view)
                     : view.topicOnOwnBrokers().map(it -> "Kafka's brokers still keep " + it));
+  }
+
+  /** Where Baton's nodes are its brokers, Kafka has no coordinators left by then. */
+  @Override
+  public void findLateGroup(Consumer<Optional<String>> done) {
+    groupFence
+        .filter(_ -> !Adoptions.hasGroupsOnKafka(broker.catalog().adoptedKafka()))
+        .ifPresentOrElse(it -> it.findLateGroup(done), () -> done.accept(Optional.empty()));
   }
 
   /** Kafka may hide it, or have made it under the name of one that Baton has kept. */

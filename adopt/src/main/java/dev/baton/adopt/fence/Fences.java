@@ -7,6 +7,7 @@ import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupFence;
 import dev.baton.core.api.WriterFence;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.GroupOrder;
@@ -14,7 +15,6 @@ import dev.baton.core.proto.Reply;
 import dev.baton.groups.adopted.SourceGate;
 import dev.baton.groups.proto.SourceCall;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -90,7 +90,12 @@ public final class Fences implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Set<String>> listOnKafka() {
+    public boolean keepsBackups() {
+      return broker.catalog().featureLevel() >= FeatureLevel.OFFSET_BACKUPS;
+    }
+
+    @Override
+    public CompletableFuture<GroupOrders.Listing> listOnKafka() {
       return coordinators.list();
     }
   }

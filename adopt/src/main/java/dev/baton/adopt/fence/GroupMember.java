@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.apache.kafka.common.internals.Topic.isInternal;
 
 import dev.baton.core.api.SourceGroups.Position;
+import dev.baton.core.api.SourceGroups.Standing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
@@ -24,6 +29,8 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.requests.DescribeGroupsRequest;
 import org.apache.kafka.common.requests.HeartbeatRequest;
 import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.common.requests.JoinGroupResponse;
@@ -198,6 +205,52 @@ record GroupMember(
                         .exceptionallyCompose(
                             it -> hasMembers(it) ? completedFuture(false) : failedFuture(it))
                     : completedFuture(false));
+  }
+
+  /**
+   * This turns an empty classic group into one of the consumer protocol, whose offsets Kafka dates
+   * by their commits. The next classic member turns it back.
+   */
+  CompletableFuture<?> visitByConsumerProtocol() {
+    var leave =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(group)
+            .setMemberId(Uuid.randomUuid().toString())
+            .setMemberEpoch(ConsumerGroupHeartbeatRequest.LEAVE_GROUP_MEMBER_EPOCH);
+    var join =
+        leave
+            .duplicate()
+            .setMemberEpoch(ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH)
+            .setRebalanceTimeoutMs(REBALANCE_MS)
+            .setSubscribedTopicNames(
+                List.of(INSTANCE_ID)) // Kafka 4.0 wants one, which need not exist.
+            .setTopicPartitions(List.of());
+    return expectNoError(new ConsumerGroupHeartbeatRequest.Builder(join))
+        .thenCompose(_ -> expectNoError(new ConsumerGroupHeartbeatRequest.Builder(leave)));
+  }
+
+  CompletableFuture<Standing> describe() {
+    var request = new DescribeGroupsRequestData().setGroups(List.of(group));
+    return coordinator
+        .apply(new DescribeGroupsRequest.Builder(request))
+        .thenApply(
+            response -> {
+              var found = ((DescribeGroupsResponseData) response.data()).groups().getFirst();
+              if (found.errorCode() == Errors.GROUP_ID_NOT_FOUND.code()) {
+                return Standing.DATED_BY_COMMITS;
+              }
+              Errors.forCode(found.errorCode()).maybeThrow();
+              return standingOf(found.groupState(), found.protocolType());
+            });
+  }
+
+  static Standing standingOf(String state, String protocolType) {
+    if (protocolType.isEmpty() || state.equals("Dead")) {
+      return Standing.DATED_BY_COMMITS;
+    } else if (state.equals("Empty")) {
+      return Standing.DATED_BY_LAST_LEAVE;
+    }
+    return protocolType.equals(PROTOCOL) ? Standing.HELD : Standing.HAS_MEMBERS;
   }
 
   static boolean hasMembers(Throwable failure) {

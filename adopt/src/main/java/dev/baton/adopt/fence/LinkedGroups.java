@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.apache.kafka.common.internals.Topic.GROUP_METADATA_TOPIC_NAME;
 
 import dev.baton.adopt.fence.GroupMember.Membership;
+import dev.baton.adopt.fence.GroupOrders.Listing;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaRelay;
@@ -15,17 +16,16 @@ import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -63,6 +63,16 @@ final class LinkedGroups implements SourceGroups {
     this.relay = relay;
     this.loop = loop;
     link = kafka.newLink("groups", GroupMember.REBALANCE_MS + 5_000);
+  }
+
+  @Override
+  public void describe(String group, Consumer<Standing> done, Consumer<Failure> failed) {
+    tell(ask(group, SHARED, GroupMember::describe), done, failed);
+  }
+
+  @Override
+  public void dateByCommits(String group, Runnable done, Consumer<Failure> failed) {
+    tell(ask(group, SHARED, GroupMember::visitByConsumerProtocol), _ -> done.run(), failed);
   }
 
   @Override
@@ -144,14 +154,14 @@ final class LinkedGroups implements SourceGroups {
   }
 
   /** It fails while a broker loads groups, or some are known to have no coordinator. */
-  CompletableFuture<Set<String>> list() {
+  CompletableFuture<Listing> list() {
     KafkaView view = kafka.view();
     TopicImage log = view.image().topics().getTopic(GROUP_METADATA_TOPIC_NAME);
     if (view.liveBrokers().isEmpty()
         || (log != null && log.partitions().values().stream().anyMatch(it -> it.leader < 0))) {
       return failedFuture(new KafkaException("some have no coordinator"));
     }
-    CompletableFuture<Set<String>> all = completedFuture(Set.of());
+    CompletableFuture<Listing> all = completedFuture(new Listing(new HashSet<>(), new HashSet<>()));
     for (Node broker : view.liveBrokers()) {
       var answer =
           link.send(
@@ -161,11 +171,15 @@ final class LinkedGroups implements SourceGroups {
     return all.whenCompleteAsync((_, _) -> {}, loop);
   }
 
-  private static Set<String> with(Set<String> names, ListGroupsResponseData answer) {
+  private static Listing with(Listing listing, ListGroupsResponseData answer) {
     Errors.forCode(answer.errorCode()).maybeThrow();
-    Set<String> all = answer.groups().stream().map(it -> it.groupId()).collect(Collectors.toSet());
-    all.addAll(names);
-    return all;
+    for (var group : answer.groups()) {
+      listing.all().add(group.groupId());
+      if (GroupMember.standingOf(group.groupState(), group.protocolType()) == Standing.HELD) {
+        listing.held().add(group.groupId());
+      }
+    }
+    return listing;
   }
 
   private <T> CompletableFuture<T> inOwnLane(

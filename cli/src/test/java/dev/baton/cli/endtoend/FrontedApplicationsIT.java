@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.cli.endtoend.Applications.Application;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -226,6 +228,28 @@ class FrontedApplicationsIT {
 
     assertThat(fronted.acls()).isEqualTo(original);
     assertThat(fronted.write("stray", fronted.direct(), partition, "direct")).isOne();
+  }
+
+  @Test
+  void batonShutsTopicsWithoutAclsOnceKafkaDoes() throws Exception {
+    String everyone = "allow.everyone.if.no.acl.found=";
+    fronted.upWithAcls(1, everyone + true);
+    TopicPartition partition = fronted.createTopic("bare", 1).getFirst();
+    fronted.create(grant("baton", AclOperation.ALL, ResourceType.CLUSTER, "kafka-cluster"));
+    Set<AclBinding> original = fronted.acls();
+    fronted.adopt(everyone + true);
+    fronted.cut();
+    assertThat(fronted.write("stray", fronted.baton(), partition, "open")).isZero();
+
+    kafka.killAll();
+    Path config = kafka.dir().resolve("0/server.properties");
+    Files.writeString(config, Files.readString(config).replace(everyone + true, everyone + false));
+    kafka.startStopped();
+
+    Program.await("the fence grants nothing", () -> fronted.acls().equals(original));
+    fronted.awaitStatus("Baton's file has allow.everyone.if.no.acl.found=true");
+    assertThatThrownBy(() -> fronted.write("stray", fronted.baton(), partition, "shut"))
+        .hasCauseInstanceOf(TopicAuthorizationException.class);
   }
 
   private void up(int brokers, String... configs) throws Exception {

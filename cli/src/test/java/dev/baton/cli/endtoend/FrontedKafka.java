@@ -277,14 +277,24 @@ final class FrontedKafka {
     }
   }
 
+  /** As the manual says of a group that only assigns. */
+  void recreateOnKafka(String group) throws Exception {
+    Admin admin = kafka.admin();
+    var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get();
+    admin.deleteConsumerGroups(List.of(group)).all().get();
+    admin.alterConsumerGroupOffsets(group, offsets).all().get();
+  }
+
   void assertCommitsOnKafka(String group, Map<TopicPartition, Long> expected) throws Exception {
+    assertThat(commitsOf(kafka.admin(), group)).isEqualTo(expected);
+  }
+
+  static Map<TopicPartition, Long> commitsOf(Admin side, String group) throws Exception {
     var found = new HashMap<TopicPartition, Long>();
-    kafka
-        .admin()
-        .listConsumerGroupOffsets(group)
+    side.listConsumerGroupOffsets(group)
         .partitionsToOffsetAndMetadata()
         .get()
         .forEach((partition, it) -> found.put(partition, it.offset()));
-    assertThat(found).isEqualTo(expected);
+    return found;
   }
 }

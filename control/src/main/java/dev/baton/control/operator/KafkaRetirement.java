@@ -75,8 +75,17 @@ record KafkaRetirement(Host host, CatalogCopy catalog, NodeAdopter adopter, List
                       route.getUpstream().getLacksDirectWrites() && !accepted.contains(Risk.HEALTH),
                   "lack records that were written on Kafka after their cut; save those, and add --accept health",
                   refusal -> done.accept(Replies.refused(refusal.getReason())),
-                  () -> adopter.awaitSide(done, side -> record(side, done))));
+                  () -> adopter.awaitSide(done, side -> unlessLateGroup(side, done))));
     }
+  }
+
+  private void unlessLateGroup(Adopter.KafkaSide side, Consumer<Reply> done) {
+    side.findLateGroup(
+        late ->
+            late.filter(_ -> !accepted.contains(Risk.CLIENTS))
+                .map(it -> it + "; point its consumers at Baton, or add --accept clients")
+                .ifPresentOrElse(
+                    it -> done.accept(Replies.of(Status.NOT_YET, it)), () -> record(side, done)));
   }
 
   /**

@@ -109,6 +109,9 @@ public interface Adopter {
     /** Why Kafka's brokers may not be switched off. */
     Optional<String> whyNeeded();
 
+    /** Gives why a group's offsets would be lost with Kafka, though all had been taken. */
+    void findLateGroup(Consumer<Optional<String>> done);
+
     /** Of each kind of thing that is copied into the catalog, as Kafka has it now. */
     Map<String, Long> digests();
 

@@ -1,6 +1,7 @@
 package dev.baton.core.api;
 
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Decides on which side consumer groups live, while Baton is a client of Kafka. It is called as
@@ -11,10 +12,23 @@ public interface GroupFence {
   Optional<String> admit(long moveId);
 
   /**
-   * Takes the groups that have not come by themselves. Let it complete before Kafka ceases to get
-   * records, or a group that still has members there would wait for them in silence.
+   * Keeps copying the offsets of the groups that are on Kafka, which drops them with their topic.
+   * It returns what has kept the last round from that.
+   */
+  Optional<String> backUp();
+
+  /** Whether {@link #backUp} has copied each group at least once since that move began. */
+  boolean isBackedUp(long moveId);
+
+  /**
+   * Takes the groups that have not come by themselves, and goes on taking those that appear. Let it
+   * complete before Kafka ceases to get records, or a group that still has members there would wait
+   * for them in silence.
    */
   Optional<String> takeAll(long moveId);
+
+  /** Asks Kafka afresh for a group that Baton would lose with it. Any node may call it. */
+  void findLateGroup(Consumer<Optional<String>> done);
 
   /**
    * Ends every group on Baton, and gives Kafka their offsets. Call it only once Kafka has all

@@ -21,6 +21,21 @@ public interface SourceGroups {
     }
   }
 
+  /** Who is in a group, or else from when Kafka counts the age of its offsets. */
+  enum Standing {
+    HELD,
+    HAS_MEMBERS,
+    /** All expire together, however lately they were committed. */
+    DATED_BY_LAST_LEAVE,
+    /** So is a group that Kafka lacks, and one of the consumer protocol. */
+    DATED_BY_COMMITS
+  }
+
+  void describe(String group, Consumer<Standing> done, Consumer<Failure> failed);
+
+  /** Makes an empty group {@link Standing#DATED_BY_COMMITS}. It fails before Kafka 4. */
+  void dateByCommits(String group, Runnable done, Consumer<Failure> failed);
+
   /** Gives the offsets that the group has, and changes nothing. */
   void read(String group, Consumer<List<Position>> done, Consumer<Failure> failed);
 

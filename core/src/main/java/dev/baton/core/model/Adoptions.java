@@ -48,6 +48,11 @@ public final class Adoptions {
     return kafka.getAsClient();
   }
 
+  /** Whether Baton is still a client of Kafka, so that groups may be on either side. */
+  public static boolean isFronted(AdoptedKafka kafka) {
+    return isUnderWay(kafka) && isAsClient(kafka);
+  }
+
   /** Whether Baton's nodes are still brokers of Kafka, and clients take the two for one cluster. */
   public static boolean isJoined(AdoptedKafka kafka) {
     return isUnderWay(kafka) && !isAsClient(kafka);

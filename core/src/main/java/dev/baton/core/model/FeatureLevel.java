@@ -103,6 +103,9 @@ public final class FeatureLevel {
   /** A plan that copies first can outlast a pause of its move. */
   public static final int PAUSED_COPIES = 14;
 
+  /** Shards keep copies of the offsets of groups that are still on a Kafka. */
+  public static final int OFFSET_BACKUPS = 14;
+
   public static final int LATEST = 14;
 
   /**

@@ -1,5 +1,6 @@
 package dev.baton.groups.adopted;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.SourceGroups;
 import dev.baton.core.api.SourceGroups.Failure;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +39,15 @@ public final class OffsetCopies {
   private static final int CALLS_AT_A_TIME = 250;
 
   /**
-   * @param hasClientsCommit whether the last change of any was a client's, and not an import
+   * @param changed where the last change was a client's, and not an import
+   * @param rewound where the offset has been higher since its import
    */
-  record Stored(Map<PartitionId, Position> offsets, boolean hasClientsCommit) {}
+  record Stored(
+      Map<PartitionId, Position> offsets, Set<PartitionId> changed, Set<PartitionId> rewound) {
+    boolean hasClientsCommit() {
+      return !changed.isEmpty();
+    }
+  }
 
   private final Broker broker;
   private final GroupTopicIndex topicIndex;
@@ -129,8 +137,32 @@ public final class OffsetCopies {
         });
     return new Stored(
         offsets,
-        commits.values().stream()
-            .anyMatch(it -> it.getGeneration() != Adoptions.IMPORTED_GENERATION));
+        where(commits, it -> it.getGeneration() != Adoptions.IMPORTED_GENERATION),
+        where(commits, it -> it.getRewoundFrom() > 0));
+  }
+
+  private static Set<PartitionId> where(Map<PartitionId, Commit> commits, Predicate<Commit> such) {
+    return commits.entrySet().stream()
+        .filter(it -> such.test(it.getValue()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** It changes with Kafka's offsets, and when one of their topics is copied afresh. */
+  long digestOf(List<Position> theirs) {
+    long digest = 0;
+    for (Position it : theirs) {
+      PartitionId partition = partitionOf(it);
+      digest +=
+          Hashing.xxh3_64()
+              .hashStream()
+              .putInt(partition == null ? -1 : partition.topic())
+              .putInt(it.partition())
+              .putLong(it.offset())
+              .putString(it.metadata())
+              .getAsLong();
+    }
+    return digest;
   }
 
   /**

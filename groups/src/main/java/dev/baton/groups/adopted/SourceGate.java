@@ -6,7 +6,6 @@ import dev.baton.core.api.SourceGroups.Failure;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.Replies;
-import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -56,10 +55,6 @@ public final class SourceGate {
     this.admit = admit;
     broker = shard.broker();
     passes = new SourcePasses(shard, log, members, copies);
-  }
-
-  public static boolean isNeeded(AdoptedKafka kafka) {
-    return Adoptions.isAsClient(kafka) && Adoptions.isUnderWay(kafka);
   }
 
   public static Request request(SourceCall call) {
@@ -124,7 +119,7 @@ public final class SourceGate {
   }
 
   private List<String> closedGroupsOf(PendingRequest pending) {
-    return isNeeded(broker.catalog().adoptedKafka())
+    return Adoptions.isFronted(broker.catalog().adoptedKafka())
         ? ImportGate.groupsOf(pending.call()).distinct().filter(passes::isClosed).toList()
         : List.of();
   }
@@ -156,14 +151,11 @@ public final class SourceGate {
     if (broker.catalog().version() < call.getCatalogVersion() || log.isCatalogBehind()) {
       broker.topics().confirm(_ -> done.accept(notYet("a copy of the catalog is behind")));
     } else if (call.hasTake()) {
-      passes.ask(
-          call.getTake(),
-          Need.TAKE,
-          outcome ->
-              done.accept(
-                  outcome
-                      .map(it -> notYet(SourcePasses.describe(call.getTake(), it.cause())))
-                      .orElse(Replies.OK)));
+      passes.askFor(call.getTake(), Need.TAKE, it -> done.accept(replyOf(it)));
+    } else if (call.hasBackUp()) {
+      passes.askFor(call.getBackUp(), Need.BACKUP, it -> done.accept(replyOf(it)));
+    } else if (call.hasSettle()) {
+      passes.settle(it -> done.accept(replyOf(it)));
     } else {
       passes.whyNotHandedBack().ifPresentOrElse(it -> done.accept(notYet(it)), () -> seal(done));
     }
@@ -173,6 +165,10 @@ public final class SourceGate {
   private void seal(Consumer<Reply> done) {
     log.append(KeyedWrite.newBuilder(), () -> {});
     log.replyAfterWrites(Replies.OK, done);
+  }
+
+  private static Reply replyOf(Optional<String> obstacle) {
+    return obstacle.map(SourceGate::notYet).orElse(Replies.OK);
   }
 
   private static Reply notYet(String reason) {

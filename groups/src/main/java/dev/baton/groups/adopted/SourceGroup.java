@@ -6,24 +6,24 @@ import static dev.baton.groups.proto.GroupSide.Phase.RETURNING;
 import static dev.baton.groups.proto.GroupSide.Phase.TAKEN;
 import static dev.baton.groups.proto.GroupSide.Phase.TAKING;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.SourceGroups;
 import dev.baton.core.api.SourceGroups.Failure;
 import dev.baton.core.api.SourceGroups.Position;
+import dev.baton.core.api.SourceGroups.Standing;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.groups.adopted.OffsetCopies.Stored;
 import dev.baton.groups.proto.GroupSide;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The steps that take one group from a Kafka of which Baton is a client, and give it back. Each
@@ -33,14 +33,21 @@ import java.util.function.Consumer;
  * <pre>
  * ON_KAFKA  → TAKING     before the join (G3)
  * TAKING    → TAKEN      once the group is held and its offsets are stored (G2, G4)
- * TAKING    → ON_KAFKA   once nobody asks for it, and Baton has left (G3)
+ * TAKING    → ON_KAFKA   once nobody asks for it, and Baton has left (G3, G13)
  * TAKEN     → RETURNING  before its offsets are read (G6)
  * RETURNING → LEAVING    once Kafka has them
- * LEAVING   → ON_KAFKA   once Baton has left (G3)
+ * LEAVING   → ON_KAFKA   once Baton has left (G3, G13)
  * ON_KAFKA  → TAKEN      if a client's commit shows that the record was lost (G8)
  * </pre>
  */
 final class SourceGroup {
+  static final String WILL_EXPIRE =
+      "it only assigns, and as Baton was its member, Kafka will expire all of its offsets after"
+          + " offsets.retention.minutes, however lately they were committed; before its consumers"
+          + " start, export them with kafka-consumer-groups, delete it, and reset it from the file";
+
+  private static final Logger LOG = LoggerFactory.getLogger(SourceGroup.class);
+
   private final String name;
   private final ShardLog log;
   private final KafkaShard members;
@@ -50,6 +57,9 @@ final class SourceGroup {
   private GroupSide side;
 
   private boolean isServed;
+
+  /** Whether Kafka was last seen to date the offsets of a group that only assigns by a leave. */
+  private boolean willExpire;
 
   SourceGroup(String name, GroupSide side, ShardLog log, KafkaShard members, OffsetCopies copies) {
     this.name = name;
@@ -72,6 +82,14 @@ final class SourceGroup {
     return side.getWasOvertaken();
   }
 
+  boolean wasLeft() {
+    return side.getWasLeft();
+  }
+
+  boolean willExpire() {
+    return willExpire && wasLeft();
+  }
+
   /** Run one at a time. It never ends if the term does. */
   final class Pass {
     private final SourceGroups kafka;
@@ -89,24 +107,36 @@ final class SourceGroup {
         // One that has not heard of its end could commit what it read before the group went back.
         failed.accept(new Failure("the sessions of its former members on Baton have not expired"));
       } else if (phase() == ON_KAFKA) {
-        enter(TAKING, this::take);
+        kafka.describe(name, it -> enter(taking(it), this::take), failed);
       } else {
         hold(theirs -> copies.read(name, ours -> importAndOpen(ours, theirs), failed));
       }
     }
 
+    private GroupSide taking(Standing standing) {
+      return GroupSide.newBuilder()
+          .setPhase(TAKING)
+          .setOnlyAssigns(standing == Standing.DATED_BY_COMMITS || onlyAssigns(standing))
+          .build();
+    }
+
     private void importAndOpen(Stored ours, List<Position> theirs) {
-      Runnable open = () -> open(digestsOf(theirs));
       if (ours.hasClientsCommit()) {
-        open.run();
+        open(theirs, List.of());
       } else {
-        copies.translate(kafka, ours, theirs, it -> copies.replace(name, it, open, failed), failed);
+        copies.translate(
+            kafka,
+            ours,
+            theirs,
+            it -> copies.replace(name, it, () -> open(theirs, it.values()), failed),
+            failed);
       }
     }
 
-    private void open(Map<String, Long> digests) {
+    private void open(List<Position> theirs, Collection<Position> imported) {
+      var taken = GroupSide.newBuilder().setPhase(TAKEN).setOnlyAssigns(side.getOnlyAssigns());
       enter(
-          GroupSide.newBuilder().setPhase(TAKEN).putAllDigests(digests).build(),
+          HandBack.noteArrival(taken, theirs, imported).build(),
           () -> {
             copies.open(name);
             isServed = true;
@@ -117,24 +147,50 @@ final class SourceGroup {
 
     /** Copies Kafka's offsets for a reader, and leaves the group there (G5). */
     void refresh() {
+      unlessBatons(ours -> kafka.read(name, theirs -> copy(ours, theirs, Map.of(), done), failed));
+    }
+
+    /**
+     * The same for the case that Kafka deletes a topic (G11). So it erases no offset.
+     *
+     * @param digests by group, of the offsets that such a pass has copied last
+     */
+    void backUp(Map<String, Long> digests) {
+      kafka.read(
+          name,
+          theirs -> {
+            Long digest = copies.digestOf(theirs);
+            Runnable copied =
+                () -> {
+                  digests.put(name, digest);
+                  done.run();
+                };
+            if (digest.equals(digests.get(name))) {
+              done.run();
+            } else {
+              digests.remove(name);
+              unlessBatons(ours -> copy(ours, theirs, ours.offsets(), copied));
+            }
+          },
+          failed);
+    }
+
+    private void copy(
+        Stored ours, List<Position> theirs, Map<PartitionId, Position> kept, Runnable next) {
       Runnable copied =
           () -> {
             makeKnown();
-            done.run();
+            next.run();
           };
-      Consumer<Stored> copy =
-          ours ->
-              kafka.read(
-                  name,
-                  theirs ->
-                      copies.translate(
-                          kafka,
-                          ours,
-                          theirs,
-                          it -> copies.refresh(name, ours, it, copied, failed),
-                          failed),
-                  failed);
-      unlessBatons(copy);
+      copies.translate(
+          kafka,
+          ours,
+          theirs,
+          wanted -> {
+            kept.forEach(wanted::putIfAbsent);
+            copies.refresh(name, ours, wanted, copied, failed);
+          },
+          failed);
     }
 
     /** Finds out whether a group without a record is Baton's all the same. */
@@ -147,7 +203,7 @@ final class SourceGroup {
           name,
           ours -> {
             if (ours.hasClientsCommit()) {
-              open(Map.of());
+              open(List.of(), List.of());
             } else {
               step.accept(ours);
             }
@@ -159,7 +215,7 @@ final class SourceGroup {
     void keep() {
       hold(
           theirs -> {
-            if (!wasOvertaken() && hasChanged(theirs)) {
+            if (!wasOvertaken() && !HandBack.overtakenTopics(side, theirs).isEmpty()) {
               enter(side.toBuilder().setWasOvertaken(true).build(), done);
             } else {
               done.run();
@@ -173,37 +229,67 @@ final class SourceGroup {
       if (phase() == TAKEN) {
         enter(RETURNING, this::handBack);
       } else {
-        Consumer<Map<PartitionId, Position>> send =
-            ours -> hold(theirs -> copies.place(theirs, it -> export(ours, it, theirs), failed));
-        copies.read(name, ours -> copies.lower(ours.offsets(), send, failed), failed);
+        copies.read(
+            name, ours -> copies.lower(ours.offsets(), it -> export(ours, it), failed), failed);
       }
     }
 
-    private void export(
-        Map<PartitionId, Position> ours, Map<PartitionId, Position> placed, List<Position> theirs) {
-      var merged = new LinkedHashMap<>(ours);
-      if (hasChanged(theirs)) {
-        placed.forEach(
-            (partition, it) ->
-                merged.merge(partition, it, (a, b) -> a.offset() >= b.offset() ? a : b));
-      }
-      var commits = new ArrayList<>(merged.values());
-      placed.forEach(
-          (partition, it) -> {
-            if (!merged.containsKey(partition)) {
-              commits.add(new Position(it.topic(), it.partition(), -1, ""));
-            }
-          });
+    private void export(Stored ours, Map<PartitionId, Position> lowered) {
       // Baton's copies become imports again, or they would claim the group for good (G8).
       Runnable finish =
-          () -> copies.replace(name, merged, () -> enter(LEAVING, this::leave), failed);
+          () -> copies.replace(name, lowered, () -> enter(LEAVING, this::leave), failed);
       // A successor's join now comes after this one, and makes Kafka refuse a late commit.
-      whileCurrent(() -> kafka.commit(name, commits, finish, failed));
+      Consumer<List<Position>> send =
+          commits -> whileCurrent(() -> kafka.commit(name, commits, finish, failed));
+      hold(
+          theirs ->
+              copies.place(
+                  theirs,
+                  placed -> send.accept(new HandBack(side, ours, theirs).commits(lowered, placed)),
+                  failed));
     }
 
     void leave() {
-      whileCurrent(
-          () -> kafka.leave(name, () -> enter(GroupSide.getDefaultInstance(), done), failed));
+      whileCurrent(() -> kafka.leave(name, this::watch, failed));
+    }
+
+    /** Undoes what Baton's membership has left on Kafka, or a join that has come late (G13). */
+    void watch() {
+      kafka.describe(
+          name,
+          standing -> {
+            if (standing == Standing.HELD) {
+              leave();
+            } else if (standing == Standing.DATED_BY_LAST_LEAVE && onlyAssigns(standing)) {
+              kafka.dateByCommits(name, () -> noteLeft(true, false), _ -> noteLeft(true, true));
+            } else {
+              noteLeft(onlyAssigns(standing), false);
+            }
+          },
+          failed);
+    }
+
+    private boolean onlyAssigns(Standing standing) {
+      return side.getOnlyAssigns()
+          && standing != Standing.HAS_MEMBERS
+          && !members.hasHadMembers(name);
+    }
+
+    private void noteLeft(boolean onlyAssigns, boolean expires) {
+      if (expires && !willExpire) {
+        LOG.warn("Group '{}': {}", name, WILL_EXPIRE);
+      }
+      willExpire = expires;
+      var left = GroupSide.newBuilder().setWasLeft(true).setOnlyAssigns(onlyAssigns).build();
+      if (left.equals(side)) {
+        done.run();
+      } else {
+        enter(left, done);
+      }
+    }
+
+    void forget() {
+      enter(GroupSide.getDefaultInstance(), done);
     }
 
     private void hold(Consumer<List<Position>> next) {
@@ -237,7 +323,7 @@ final class SourceGroup {
     var write = KeyedWrite.newBuilder();
     var pair =
         write.addPairsBuilder().setKey(ShardLog.SIDES_PREFIX.concat(ByteString.copyFromUtf8(name)));
-    if (wanted.getPhase() != ON_KAFKA) {
+    if (!wanted.equals(GroupSide.getDefaultInstance())) {
       pair.setValue(wanted.toByteString());
     }
     log.append(
@@ -246,19 +332,5 @@ final class SourceGroup {
           side = wanted;
           next.run();
         });
-  }
-
-  /** A topic whose offsets are gone has been deleted, which is no commit (G7). */
-  private boolean hasChanged(List<Position> theirs) {
-    return !side.getDigestsMap().entrySet().containsAll(digestsOf(theirs).entrySet());
-  }
-
-  private static Map<String, Long> digestsOf(List<Position> offsets) {
-    var digests = new HashMap<String, Long>();
-    for (Position it : offsets) {
-      long hash = Hashing.xxh3_64().hashLongLongToLong(it.partition(), it.offset());
-      digests.merge(it.topic(), hash, Long::sum);
-    }
-    return digests;
   }
 }

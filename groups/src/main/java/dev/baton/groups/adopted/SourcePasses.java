@@ -2,20 +2,26 @@ package dev.baton.groups.adopted;
 
 import static dev.baton.groups.proto.GroupSide.Phase.ON_KAFKA;
 import static dev.baton.groups.proto.GroupSide.Phase.TAKEN;
+import static dev.baton.groups.proto.GroupSide.Phase.TAKING;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.api.SourceGroups;
 import dev.baton.core.api.SourceGroups.Failure;
+import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.SourceFences;
+import dev.baton.core.proto.GroupOrder;
 import dev.baton.groups.adopted.SourceGroup.Pass;
 import dev.baton.groups.proto.GroupSide;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -27,6 +33,8 @@ final class SourcePasses {
   enum Need {
     /** Baton's offsets are to be as new as the group's were when this was asked. */
     COPY,
+    /** The same, but those that Kafka no longer has may stay. */
+    BACKUP,
     TAKE
   }
 
@@ -36,6 +44,11 @@ final class SourcePasses {
 
   /** Between two signs of life in Kafka's group. */
   private static final long KEEP_MS = 20_000;
+
+  /** For how long a term looks for a late join in a group that Baton has left. */
+  private static final long WATCH_MS = 3_600_000;
+
+  private static final int MAX_SETTLED_IN_A_CALL = 100;
 
   /** It also parts a failed pass from the next that a client waits for. */
   private static final long TICK_MS = 250;
@@ -59,6 +72,8 @@ final class SourcePasses {
     long askedUntilMs = Long.MIN_VALUE;
     long restsUntilMs = Long.MIN_VALUE;
     long dueMs = Long.MIN_VALUE;
+    long watchDueMs = Long.MIN_VALUE;
+    long watchedUntilMs = nowMs() + WATCH_MS;
     Optional<Failure> trouble = Optional.empty();
     boolean isBusy;
 
@@ -86,6 +101,12 @@ final class SourcePasses {
   /** Groups with offsets here and no record, which this term has found to be Kafka's. */
   private final Set<String> inspected = new HashSet<>();
 
+  /** Like the next, it has only groups that have offsets on one side. */
+  private final Map<String, Long> backups = new HashMap<>();
+
+  /** Those that {@link #settle} has copied, and that nobody has asked for since. */
+  private final Set<String> settled = new HashSet<>();
+
   private int running;
   private boolean isStarted;
 
@@ -105,7 +126,7 @@ final class SourcePasses {
     }
   }
 
-  static String describe(String group, String trouble) {
+  private static String describe(String group, String trouble) {
     return "group '%s': %s".formatted(group, trouble);
   }
 
@@ -135,6 +156,7 @@ final class SourcePasses {
     } else if (entries.size() >= MAX_GROUPS && !entries.containsKey(name)) {
       outcome.accept(Optional.of(FULL));
     } else {
+      settled.remove(name);
       Entry entry = entry(name);
       entry.waiters.add(new Waiter(need, outcome));
       if (need == Need.TAKE) {
@@ -142,6 +164,36 @@ final class SourcePasses {
       }
       advance(entry);
     }
+  }
+
+  /** The same for the envoy, which gets a sentence for operators. */
+  void askFor(String name, Need need, Consumer<Optional<String>> obstacle) {
+    ask(name, need, outcome -> obstacle.accept(outcome.map(it -> describe(name, it.cause()))));
+  }
+
+  /** Kafka lists no group that it has deleted, whose copy would otherwise outlive it (G12). */
+  void settle(Consumer<Optional<String>> done) {
+    List<String> stale =
+        copies.groups().stream().filter(it -> isClosed(it) && !settled.contains(it)).toList();
+    var obstacles = new ArrayList<String>();
+    entries.values().stream()
+        .filter(it -> it.group.phase() == TAKING)
+        .forEach(it -> obstacles.add(describe(it.name, "it is on its way")));
+    stale.stream()
+        .skip(MAX_SETTLED_IN_A_CALL)
+        .limit(1)
+        .forEach(it -> obstacles.add(describe(it, "it has yet to be compared with Kafka's")));
+    if (!isStarted) {
+      obstacles.add("a coordinator is starting");
+    }
+    var gather = new Gather();
+    for (String name : stale.stream().limit(MAX_SETTLED_IN_A_CALL).toList()) {
+      askFor(
+          name,
+          Need.COPY,
+          gather.part(it -> it.ifPresentOrElse(obstacles::addFirst, () -> settled.add(name))));
+    }
+    gather.then(() -> done.accept(obstacles.stream().findFirst()));
   }
 
   Optional<String> whyNotHandedBack() {
@@ -183,12 +235,16 @@ final class SourcePasses {
     note(entries.values().stream().flatMap(it -> alarm(it).stream()).findFirst().orElse(""));
   }
 
-  private static Optional<String> alarm(Entry entry) {
+  private Optional<String> alarm(Entry entry) {
     Optional<String> alarm = entry.trouble.map(Failure::cause);
     if (entry.group.phase() == TAKEN) {
       alarm = alarm.map("it lives on Baton, which cannot hold it on Kafka: "::concat);
-    } else if (entry.group.phase() == GroupSide.Phase.TAKING) {
-      alarm = alarm.map("its clients on Baton wait: "::concat);
+    } else if (entry.group.phase() == TAKING) {
+      String since =
+          wantsAll() ? "it is in use on Kafka since the release: " : "its clients on Baton wait: ";
+      alarm = alarm.map(since::concat);
+    } else if (entry.group.willExpire()) {
+      alarm = Optional.of(SourceGroup.WILL_EXPIRE);
     }
     if (alarm.isEmpty() && entry.group.wasOvertaken()) {
       alarm = Optional.of("someone has committed on Kafka since it came to Baton");
@@ -225,9 +281,13 @@ final class SourcePasses {
 
   private void advanceOnKafka(Entry entry, SourceGroups kafka) {
     boolean isAsked = admitsGroups() && nowMs() < entry.askedUntilMs;
-    if (!entry.waiters.isEmpty() && entry.waiters.getFirst().need() == Need.COPY) {
-      run(entry, kafka, Pass::refresh, Need.COPY::equals);
-    } else if (!entry.waiters.isEmpty() && admitsGroups()) {
+    Need first = entry.waiters.isEmpty() ? null : entry.waiters.getFirst().need();
+    if (first == Need.COPY) {
+      run(entry, kafka, Pass::refresh, it -> it != Need.TAKE);
+    } else if (first == Need.BACKUP) {
+      run(entry, kafka, it -> it.backUp(backups), Need.BACKUP::equals);
+    } else if ((first == Need.TAKE && admitsGroups())
+        || (entry.group.phase() == TAKING && wantsAll())) {
       run(entry, kafka, Pass::take, Need.TAKE::equals);
     } else if (entry.group.phase() != ON_KAFKA) {
       if (!isAsked) {
@@ -238,8 +298,12 @@ final class SourcePasses {
     } else if (!entry.waiters.isEmpty()) {
       entry.restsUntilMs = nowMs() + TICK_MS;
       tell(entry.takeWaiters(Need.TAKE::equals), Optional.of(new Failure("no move admits it")));
-    } else {
+    } else if (!entry.group.wasLeft()) {
       entries.remove(entry.name);
+    } else if (nowMs() >= entry.watchDueMs) {
+      entry.watchDueMs = nowMs() + KEEP_MS;
+      boolean isOver = nowMs() >= entry.watchedUntilMs && !entry.group.willExpire();
+      run(entry, kafka, isOver ? Pass::forget : Pass::watch, _ -> false);
     }
   }
 
@@ -247,6 +311,12 @@ final class SourcePasses {
     running++;
     entry.isBusy = true;
     entry.answeredByPass = entry.takeWaiters(meets);
+    if (entry.group.phase() != ON_KAFKA) {
+      entry.watchedUntilMs = nowMs() + WATCH_MS;
+    }
+    if (meets.test(Need.COPY) || meets.test(Need.TAKE)) {
+      backups.remove(entry.name);
+    }
     step.accept(entry.group.new Pass(kafka, outcome -> finish(entry, outcome)));
   }
 
@@ -298,8 +368,13 @@ final class SourcePasses {
     return SourceFences.admitsGroups(broker.catalog().adoptedKafka().getGroupOrder());
   }
 
+  /** After the release, a group that has begun to move is never given up. */
+  private boolean wantsAll() {
+    return broker.catalog().adoptedKafka().getGroupOrder().getKind() == GroupOrder.Kind.ALL_TAKEN;
+  }
+
   private boolean isNeeded() {
-    return SourceGate.isNeeded(broker.catalog().adoptedKafka());
+    return Adoptions.isFronted(broker.catalog().adoptedKafka());
   }
 
   private long nowMs() {

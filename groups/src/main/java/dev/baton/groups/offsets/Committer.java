@@ -50,6 +50,9 @@ public final class Committer {
   /** A position that was reached by reading has a leader epoch, and a reset has none. */
   boolean isPosition;
 
+  /** See {@code Commit.rewound_from}. A write that was refused may have raised it. */
+  private long highest;
+
   private long storedOffset;
   private int storedLeaderEpoch;
 
@@ -67,6 +70,7 @@ public final class Committer {
     generation = stored.getGeneration();
     identity = stored.getCommitter();
     offset = stored.getOffset();
+    highest = Math.max(offset, stored.getRewoundFrom());
     isPosition = stored.hasOffset() && stored.getLeaderEpoch() >= 0;
     epoch = stored.getToken().getShardEpoch();
     counter = stored.getToken().getCounter();
@@ -145,6 +149,14 @@ public final class Committer {
     counter = commit.getToken().getCounter();
     forwarded = !local;
     storedInEpoch = NOT_STORED;
+  }
+
+  /** So that the way back to Kafka can tell a rewind from a group that is behind. */
+  void markRewind(Commit.Builder commit) {
+    highest = Math.max(highest, commit.getOffset());
+    if (commit.getOffset() < highest) {
+      commit.setRewoundFrom(highest);
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
@@ -313,6 +314,9 @@ final class OffsetBatch {
           && write.commit.getOffset() >= 0
           && (last.generation != generation() || !last.isAbove(0))) {
         term.starts().onFirstCommit(group, write.partition.topic());
+      }
+      if (Adoptions.isFronted(term.broker().catalog().adoptedKafka())) {
+        last.markRewind(write.commit);
       }
       boolean sameSender = last.identity == identity || isOwnOfAnotherEpoch(last);
       last.note(

@@ -269,6 +269,11 @@ public final class KafkaShard {
     return group != null && !group.isEmpty();
   }
 
+  public boolean hasHadMembers(String name) {
+    Group group = group(name);
+    return group instanceof ClassicGroup classic ? !classic.isSimpleGroup() : group != null;
+  }
+
   @Nullable Group group(String name) {
     try {
       return members.group(name);

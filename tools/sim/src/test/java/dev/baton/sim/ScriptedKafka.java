@@ -61,6 +61,11 @@ final class ScriptedKafka implements Adopter.KafkaSide {
   }
 
   @Override
+  public void findLateGroup(Consumer<Optional<String>> done) {
+    done.accept(Optional.empty());
+  }
+
+  @Override
   public Optional<String> whyNeeded() {
     throw new UnsupportedOperationException();
   }
