@@ -14,6 +14,7 @@ import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
 import dev.baton.kafka.admin.Acls;
@@ -102,7 +103,9 @@ record AccessDifferences(
       // Baton keeps a cut topic that Kafka has deleted.
       var topics = new HashSet<>(view.image().topics().topicsByName().keySet());
       catalog.topics().forEach(it -> topics.add(it.getName()));
-      acls = OriginalAcls.forBaton(acls, catalog.adoptedKafka(), topics);
+      AdoptedKafka kafka = catalog.adoptedKafka();
+      boolean isOpen = OriginalAcls.allowsEveryone(kafka.getPropertiesMap(), view).orElse(false);
+      acls = OriginalAcls.forBaton(acls, kafka.getAclRecord(), isOpen, topics);
     }
     for (Acl acl : acls) {
       // Where the brokers differ, Baton grants only what all of them do.

@@ -1,5 +1,6 @@
 package dev.baton.adopt.envoy;
 
+import dev.baton.adopt.fence.OriginalAcls;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.Polled;
 import dev.baton.core.api.Adopter;
@@ -11,6 +12,7 @@ import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.KafkaNotes;
@@ -159,7 +161,9 @@ public final class ClientEnvoy {
       notedVersion = catalog.version();
       var names = new HashMap<Uuid, String>();
       kafkasTopics().forEach(it -> names.put(TopicIds.of(catalog, it), it.getName()));
-      kafka.noteCopied(new Polled.Copied(catalog.adoptedKafka().getMetadataOffset(), names));
+      AdoptedKafka adopted = catalog.adoptedKafka();
+      boolean isOpen = OriginalAcls.saysEveryoneIsAllowed(adopted.getPropertiesMap()).orElse(false);
+      kafka.noteCopied(new Polled.Copied(adopted.getMetadataOffset(), names, isOpen));
       if (isInCharge() && !CatalogDifferences.areKnown(kafka.view(), catalog)) {
         var _ = kafka.freshView();
       }

@@ -21,16 +21,6 @@ import java.util.stream.Stream;
  * other rights are the operator's. It is a pure function. See journal/fencing-a-source.md.
  */
 final class AclChanges {
-  private static final List<Operation> ALL_BUT_WRITE =
-      List.of(
-          Operation.DESCRIBE,
-          Operation.READ,
-          Operation.CREATE,
-          Operation.DELETE,
-          Operation.ALTER,
-          Operation.DESCRIBE_CONFIGS,
-          Operation.ALTER_CONFIGS);
-
   /**
    * @param principal Baton's own, if that is known
    * @param allowsEveryone whether a topic without ACLs is open to all, if that is known
@@ -100,6 +90,12 @@ final class AclChanges {
     return entries;
   }
 
+  /** What is left of grants that the operator has revoked in part, which only the record keeps. */
+  List<Acl> unrecorded(AclRecord record) {
+    var recorded = Set.copyOf(record.getSetAsideList());
+    return original.stream().filter(it -> !actual.contains(it) && !recorded.contains(it)).toList();
+  }
+
   /** Whether the record's entry, of either kind, explains nothing that is or is to be. */
   boolean isNeedless(Acl entry) {
     return original.contains(entry) == actual.contains(entry)
@@ -151,19 +147,13 @@ final class AclChanges {
     target.addAll(standInsFor(grant));
   }
 
-  /** A right to write includes the right to describe. */
   private List<Acl> standInsFor(Acl grant) {
     Acl batons =
         grant.toBuilder()
             .setPrincipal(login.principal().orElseThrow())
             .setOperation(Operation.WRITE)
             .build();
-    List<Operation> others =
-        grant.getOperation() == Operation.ALL ? ALL_BUT_WRITE : List.of(Operation.DESCRIBE);
-    return Stream.concat(
-            others.stream().map(it -> grant.toBuilder().setOperation(it).build()),
-            Stream.of(batons))
-        .toList();
+    return Stream.concat(OriginalAcls.standInsFor(grant).stream(), Stream.of(batons)).toList();
   }
 
   /**

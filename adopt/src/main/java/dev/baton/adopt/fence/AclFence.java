@@ -195,7 +195,7 @@ final class AclFence implements WriterFence {
     List<Acl> batch =
         (adds ? changes.additions() : changes.deletions())
             .stream().limit(MAX_CHANGES_IN_A_ROUND).toList();
-    AclRecord.Builder enter = changes.entriesFor(batch);
+    AclRecord.Builder enter = changes.entriesFor(batch).addAllSetAside(changes.unrecorded(record));
     AclRecord.Builder strike = lingeredOut(record, changes);
     closed.stream().filter(it -> !recorded.contains(it)).forEach(enter::addClosedTopics);
     recorded.stream().filter(it -> !closed.contains(it)).forEach(strike::addClosedTopics);
@@ -203,7 +203,9 @@ final class AclFence implements WriterFence {
       throw new IllegalStateException("Baton adds at most " + MAX_ENTRIES);
     }
     idleUntilMs = scheduler.nowMs() + (batch.isEmpty() ? IDLE_MS : 0);
-    if (batch.isEmpty() && closed.equals(recorded) && strike.build().getSerializedSize() == 0) {
+    if (batch.isEmpty()
+        && enter.build().getSerializedSize() == 0
+        && strike.build().getSerializedSize() == 0) {
       finding = new Finding(closed, changes);
       return CompletableFuture.completedFuture(null);
     }

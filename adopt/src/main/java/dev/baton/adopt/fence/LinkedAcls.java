@@ -125,12 +125,14 @@ final class LinkedAcls implements AclFence.Sides {
   @Override
   public AclChanges.Login login() {
     return new AclChanges.Login(
-        principal, OriginalAcls.allowsEveryone(broker.catalog().adoptedKafka().getPropertiesMap()));
+        principal,
+        OriginalAcls.allowsEveryone(
+            broker.catalog().adoptedKafka().getPropertiesMap(), kafka.view()));
   }
 
   @Override
   public Object stamp() {
-    return List.of(broker.catalog().version(), kafka.view().image().acls());
+    return List.of(broker.catalog().version(), kafka.view().image().acls(), login());
   }
 
   @Override

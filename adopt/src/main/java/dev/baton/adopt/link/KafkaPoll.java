@@ -52,6 +52,7 @@ public final class KafkaPoll {
       int informant,
       MetadataResponseData metadata,
       DescribeAclsResponseData acls,
+      boolean refusesByDefault,
       Configs configs,
       Absences absences) {}
 
@@ -96,13 +97,19 @@ public final class KafkaPoll {
     var acls =
         (DescribeAclsResponseData)
             ask(asked, new DescribeAclsRequest.Builder(AclBindingFilter.ANY));
+    // Kafka logs each refusal, so it is asked only where none is expected.
+    boolean refusesByDefault =
+        copied.allowsEveryone()
+            && DefaultAccess.isRefused(acls, it -> link.apply(asked, it).join());
     Answers before = last;
     Configs configs =
         wantsConfigs || before == null || !namesIn(metadata).equals(namesIn(before.metadata()))
             ? configs(asked, List.copyOf(namesIn(metadata).keySet()))
             : before.configs();
     informant = asked;
-    var answers = new Answers(asked.id(), metadata, acls, configs, absences(metadata, copied));
+    var answers =
+        new Answers(
+            asked.id(), metadata, acls, refusesByDefault, configs, absences(metadata, copied));
     KafkaView view =
         lastView != null && answers.equals(before)
             ? PolledImage.repeat(lastView, offset)

@@ -14,13 +14,15 @@ import org.apache.kafka.common.Uuid;
  * @param gone those of the catalog's topics that Kafka's brokers agree they do not have
  * @param unreadable by name, why a topic is left out of the image, with the remedy
  * @param unreadableAcls the same for the ACLs
+ * @param refusesByDefault the informant was asked about something that no ACL covers, and refused
  */
 public record Polled(
     int informant,
     Node controller,
     Set<Uuid> gone,
     Map<String, String> unreadable,
-    Optional<String> unreadableAcls) {
+    Optional<String> unreadableAcls,
+    boolean refusesByDefault) {
   /** The low bits of a polled view's offset count the polls. */
   private static final long POLLS = 1L << 32;
 
@@ -28,9 +30,10 @@ public record Polled(
    * What the catalog had copied when a poll began.
    *
    * @param topics by their ids in Kafka
+   * @param allowsEveryone Baton's file may say that Kafka allows what no ACL covers
    */
-  public record Copied(long offset, Map<Uuid, String> topics) {
-    public static final Copied NOTHING = new Copied(0, Map.of());
+  public record Copied(long offset, Map<Uuid, String> topics, boolean allowsEveryone) {
+    public static final Copied NOTHING = new Copied(0, Map.of(), true);
   }
 
   /**

@@ -100,7 +100,8 @@ final class PolledImage {
                 controller,
                 answers.absences().gone(),
                 unreadable,
-                unreadableAcls)));
+                unreadableAcls,
+                answers.refusesByDefault())));
   }
 
   private void addBroker(MetadataResponseData.MetadataResponseBroker broker) {

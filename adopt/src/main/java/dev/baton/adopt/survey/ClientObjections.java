@@ -50,14 +50,17 @@ record ClientObjections(
       return when(
           configs.hasAuthorizer() && !configs.valuesOf(AdoptedProperties.ALLOW_EVERYONE).isEmpty(),
           LoginObjections.hidden(AdoptedProperties.ALLOW_EVERYONE));
+    } else if (!OriginalAcls.allowsEveryone(supplied, view).orElseThrow()) {
+      return when(
+          OriginalAcls.saysEveryoneIsAllowed(supplied).orElseThrow(),
+          "Baton's file has %s=true, but Kafka refuses what no ACL covers, and so does Baton; correct the file, and repeat baton init --adopt"
+              .formatted(AdoptedProperties.ALLOW_EVERYONE));
     }
     List<Acl> acls =
         view.image().acls().acls().values().stream()
             .flatMap(it -> ForeignSettings.ofAcl(it.toBinding(), true).stream())
             .toList();
-    return OriginalAcls.objection(acls)
-        .filter(_ -> Boolean.parseBoolean(everyone.strip()))
-        .stream();
+    return OriginalAcls.objection(acls).stream();
   }
 
   /** Other authorizers than Kafka's own know groups and roles, and Baton has only users. */

@@ -161,7 +161,7 @@ class PolledCatalogTest {
   }
 
   private KafkaView poll() {
-    var polled = new Polled(0, Node.noNode(), Set.copyOf(gone), Map.of(), Optional.empty());
+    var polled = new Polled(0, Node.noNode(), Set.copyOf(gone), Map.of(), Optional.empty(), false);
     return new KafkaView(sides.view().image(), "CLIENTS", Optional.of(polled));
   }
 

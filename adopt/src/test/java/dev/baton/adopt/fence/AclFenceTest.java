@@ -14,7 +14,6 @@ import dev.baton.adopt.fence.Rights.Right;
 import dev.baton.core.model.SourceFences;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.AclRecord;
-import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.testing.ManualScheduler;
 import dev.baton.kafka.admin.Acls;
 import java.util.ArrayList;
@@ -87,7 +86,7 @@ final class AclFenceTest {
                 .filteredOn(it -> !now.contains(it))
                 .as("seed %d refuses no more", seed)
                 .allMatch(it -> it.isDirectWrite() && everClosed.contains(it.topic()));
-            assertThat(Rights.under(OriginalAcls.forBaton(acls, catalog(), topics), false, topics))
+            assertThat(Rights.under(onBaton(acls), false, topics))
                 .as("Baton's copy in seed %d", seed)
                 .isEqualTo(before);
           }
@@ -161,9 +160,28 @@ final class AclFenceTest {
     brokers.forEach(
         it -> it.removeAll(Set.of(grant("*", DESCRIBE, "shop."), grant("ann", WRITE, ORDERS))));
 
-    assertThat(OriginalAcls.forBaton(brokers.getFirst(), catalog(), topics)).isEmpty();
+    assertThat(onBaton(brokers.getFirst())).isEmpty();
     await(() -> envoy.fence.open(ORDERS));
     assertThat(brokers).containsOnly(Set.of());
+  }
+
+  @Test
+  void aRightThatTheOperatorTakesOutOfAGrantOfAllStaysRevokedAndTheOthersStay() {
+    set(grant("*", ALL, "shop."));
+    var expected = new HashSet<>(rightsAt(brokers.getFirst()));
+    expected.removeIf(it -> it.operation().name().equals("READ"));
+    close(ORDERS);
+
+    brokers.forEach(it -> it.remove(grant("*", READ, "shop.")));
+
+    for (int round = 0; round < 3; round++) {
+      assertThat(rightsAt(onBaton(brokers.getFirst()))).isEqualTo(expected);
+      clock.runFor(2 * AclFence.LINGER_MS);
+    }
+    assertThat(writersOf(ORDERS, rightsAt(brokers.getFirst()))).containsOnly(BATON);
+    await(() -> envoy.fence.open(ORDERS));
+    clock.runFor(2 * AclFence.LINGER_MS);
+    assertThat(rightsAt(brokers.getFirst())).isEqualTo(expected);
   }
 
   @Test
@@ -178,7 +196,7 @@ final class AclFenceTest {
             .create(request, () -> completedFuture(new CreateAclsResponseData()));
     clock.runFor(1_000);
     assertThat(answer).isCompleted();
-    assertThat(OriginalAcls.forBaton(brokers.getFirst(), catalog(), topics)).contains(denial);
+    assertThat(onBaton(brokers.getFirst())).contains(denial);
     await(() -> envoy.fence.open(ORDERS));
     clock.runFor(2 * AclFence.LINGER_MS);
     assertThat(brokers).containsOnly(Set.of(grant("ann", WRITE, "shop."), denial));
@@ -198,7 +216,7 @@ final class AclFenceTest {
     clock.runFor(2_000);
     assertThat(answer).isCompleted();
     assertThat(result.matchingAcls()).hasSize(1);
-    assertThat(OriginalAcls.forBaton(brokers.getFirst(), catalog(), topics)).isEmpty();
+    assertThat(onBaton(brokers.getFirst())).isEmpty();
     await(() -> envoy.fence.open(ORDERS));
     assertThat(brokers).containsOnly(Set.of());
   }
@@ -213,7 +231,7 @@ final class AclFenceTest {
 
     set(denial);
 
-    assertThat(OriginalAcls.forBaton(brokers.getFirst(), catalog(), topics)).doesNotContain(denial);
+    assertThat(onBaton(brokers.getFirst())).doesNotContain(denial);
     clock.runFor(2 * AclFence.LINGER_MS);
     assertThat(brokers).containsOnly(Set.of(grant("ann", WRITE, ORDERS)));
     assertThat(record.getAddedList()).isEmpty();
@@ -283,9 +301,8 @@ final class AclFenceTest {
     allowsEveryone = Optional.of(true);
     Acl one = grant("ann", READ, "billing").toBuilder().setResource(Acl.Resource.GROUP).build();
 
-    assertThat(OriginalAcls.forBaton(Set.of(), catalog(), topics))
-        .contains(OriginalAcls.allowAll(Acl.Resource.GROUP, "*"));
-    assertThat(OriginalAcls.forBaton(Set.of(one), catalog(), topics))
+    assertThat(onBaton(Set.of())).contains(OriginalAcls.allowAll(Acl.Resource.GROUP, "*"));
+    assertThat(onBaton(Set.of(one)))
         .filteredOn(it -> it.getResource() == Acl.Resource.GROUP)
         .containsOnly(one);
     assertThat(OriginalAcls.objection(Set.of(one))).isPresent();
@@ -340,11 +357,8 @@ final class AclFenceTest {
         .toList();
   }
 
-  private AdoptedKafka catalog() {
-    return AdoptedKafka.newBuilder()
-        .setAclRecord(record)
-        .putProperties(ALLOW_EVERYONE, "" + allowsEveryone.orElse(false))
-        .build();
+  private Set<Acl> onBaton(Set<Acl> acls) {
+    return OriginalAcls.forBaton(acls, record, allowsEveryone.orElse(false), topics);
   }
 
   private <T> T pick(List<T> all) {

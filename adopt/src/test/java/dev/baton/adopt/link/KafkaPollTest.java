@@ -40,7 +40,7 @@ import org.junit.jupiter.api.Test;
 
 class KafkaPollTest {
   private static final Uuid ID = new Uuid(7, 7);
-  private static final Polled.Copied COPIED = new Polled.Copied(0, Map.of(ID, "t"));
+  private static final Polled.Copied COPIED = new Polled.Copied(0, Map.of(ID, "t"), false);
 
   /** What one broker believes. */
   private static final class Broker {

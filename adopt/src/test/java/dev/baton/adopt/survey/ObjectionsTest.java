@@ -200,7 +200,7 @@ class ObjectionsTest {
       var acl = StandardAcl.fromAclBinding(new AclBinding(topic, entry));
       sides.log(new StandardAclWithId(new Uuid(1, principal.length()), acl).toRecord());
     }
-    var polled = new Polled(0, Node.noNode(), Set.of(), Map.of(), Optional.empty());
+    var polled = new Polled(0, Node.noNode(), Set.of(), Map.of(), Optional.empty(), false);
     assertThat(blockers(new KafkaView(sides.view().image(), "CLIENTS", Optional.of(polled))))
         .contains("Group:interns")
         .doesNotContain("User:ann");
