@@ -26,8 +26,9 @@ All else is a pure function of that record and Kafka's ACLs (`AclChanges`), so a
 | W4. A topic is closed once every running broker shows it so | A broker that lags takes a direct write after the cut |
 | W5. Each round that changes Kafka first raises the record's version, if that is still the one it read | A deposed envoy closes what its successor has opened |
 | W6. An entry outlives its ACL by a minute | A late request or an old listing shows a denial that the record no longer explains |
-| W7. A grant that was set aside counts only while its `DESCRIBE` stand-in exists | The operator cannot revoke it, and it comes back on leaving |
+| W7. A grant that was set aside counts only as far as its stand-ins exist. `WRITE` goes with `DESCRIBE` | The operator cannot revoke it, and it comes back on leaving |
 | W8. An ACL that a client creates or deletes through Baton is struck from the record | Kafka changes nothing, so a denial that equals the fence's does not bind, and a grant that was set aside is not revoked |
+| W9. While the file says `allow.everyone.if.no.acl.found=true`, each poll asks Kafka about a name that no ACL covers. A refusal overrules the file | Baton and its stand-ins [allow what Kafka now refuses](bugs/acl-change-meets-the-fence.md) |
 
 Crash stories, for a grant to `User:*`:
 
@@ -51,14 +52,17 @@ on Kafka ──a join or commit──► TAKING ──held, offsets stored──
 |---|---|
 | G1. A shard takes no member or commit until the group is `TAKEN` | Members on both sides read the same partitions |
 | G2. Offsets are read only once the group is held, and with no transaction pending | A commit that Kafka acknowledges afterwards is lost, so the offset falls |
-| G3. `TAKING` is logged before the join, and a record is removed only after the leave | After a crash nobody knows of the membership, and Kafka's group is shut for half an hour |
+| G3. `TAKING` is logged before the join, and the record says `ON_KAFKA` only after the leave | After a crash nobody knows of the membership, and Kafka's group is shut for half an hour |
 | G4. `TAKEN` is logged once all offsets are stored, and nothing is imported afterwards | A client starts from no offset, or a second import lowers its commit |
 | G5. Reading offsets takes no group. They are copied afresh for that answer | A lag monitor takes a group from applications that still run on Kafka |
 | G6. `RETURNING` is logged, and commits under way are answered, before offsets are read for Kafka | Baton acknowledges a commit that Kafka never gets |
-| G7. If Kafka's offsets have changed under Baton's hold, the status says so, and going back keeps the higher of each | The hold lapses unseen, and the way back lowers a commit |
+| G7. If Kafka's offsets have changed under Baton's hold, the status says so. Going back [merges them](bugs/leaving-undoes-a-rewind.md), and a rewind on Baton wins | The hold lapses unseen, and the way back lowers a commit or undoes a rewind |
 | G8. A client's commit on Baton shows that the group is Baton's, whatever the shard's log says | After the loss of a shard's disks, Kafka's old offsets replace newer ones |
 | G9. After a commit is read on one side, the partition's leader reads Kafka to its end. If the logs differ, the commit is lowered to where that may begin | The group [skips the records](bugs/commit-crosses-differing-logs.md) that the other side has at those offsets |
 | G10. Baton's copy of an offset stays as it is once Kafka has deleted the topic | Kafka's deletion erases it, or a later topic of that name replaces it |
+| G11. No topic is cut until every group on Kafka has been copied. That is repeated after 5 s, and erases nothing | A topic's deletion on Kafka [takes commits that Baton has never read](bugs/deletion-on-kafka-erases-commits.md) |
+| G12. Groups are taken until `retire`, which lists them afresh. It and the release first have each shard copy its untaken groups again | A group that [comes after the release](bugs/group-comes-after-the-release.md) is lost, and one that Kafka has deleted comes back |
+| G13. The record stays for an hour after the leave, and the shard describes the group on Kafka every 20 s | A late join shuts the group for 30 minutes, or [Kafka expires its offsets](bugs/fence-outlives-leaving.md) unseen |
 
 Crash stories:
 
@@ -82,7 +86,7 @@ Only the first of each was built.
 | The fence of a group | Membership | A denial of `READ` spreads slowly, needs an authorizer, and cannot tell whether the group is empty |
 | Commits without members | The group moves | Forward them to Kafka until the release. One that lay at a paused node would lower the offset, and Kafka has no fence against that |
 | The protocol type | `baton` | `consumer` with an assignor of its own. Kafka 4 would convert that group for a KIP-848 member, and let its offsets expire |
-| A group that never had members, on leaving | Tell the operator to recreate it, as Kafka now dates its offsets from Baton's leave | Delete it and commit again. Nothing fences a late deletion, and it would take every offset |
+| A group that never had members, on leaving | On Kafka 4, turn it into a group of the consumer protocol. Before that, the status tells the operator to recreate it | Delete it and commit again. Nothing fences a late deletion, and it would take every offset |
 
 ## What is assumed of Kafka
 
@@ -96,6 +100,7 @@ Read in the source of 2.8.2, 3.6.2 and 4.4.0.
 | A static member's successor replaces it in place | `updateStaticMemberAndRebalance` |
 | An empty group keeps its last protocol type, and the admin client describes only a consumer's. So Baton joins once more as a consumer, and leaves | `GroupMetadata`, `DescribeConsumerGroupsHandler` |
 | Offsets do not expire while a group of another type has a member | `removeExpiredOffsets`, `offsetExpirationCondition` |
+| A KIP-848 join replaces an empty classic group and keeps its offsets, which are then dated by their commits | 4.x only: `maybeDeleteEmptyClassicGroup`, `ConsumerGroup.offsetExpirationCondition` |
 | A denial outranks a grant, and one of `WRITE` leaves `DESCRIBE` | `AclAuthorizer`, `StandardAuthorizerData` |
 | Any ACL on a matching pattern ends `allow.everyone.if.no.acl.found` for that topic, whoever it names | The same |
 
@@ -129,6 +134,6 @@ a lapse, and 200 groups without members; and topics without ACLs. KIP-848 member
 
 - Baton cannot tell its own ACL from an equal one that the operator adds directly on Kafka while a topic is closed, or within a minute after. Kafka keeps a set, and a denial for one user and topic has only one form.
 - A topic that is created under a prefix whose grant is set aside lacks its own for a round.
-- A coordinator that is paused just before its join can leave a member that nobody knows of. It expires in 30 minutes, or is removed as the static member `baton-fence`.
-- After leaving, Kafka expires the offsets of a group that only assigns. On 3.6.2, with a retention of a minute and a commit every 5 s, they went 62 s after the leave. A group that was recreated as the manual says kept them.
+- A late join is undone only while the realm runs, and within an hour of the leave.
+- Before Kafka 4, the operator must recreate a group that only assigns, after leaving.
 - Only Java's consumers were run through a group's cut.

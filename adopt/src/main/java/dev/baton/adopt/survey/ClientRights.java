@@ -111,7 +111,7 @@ record ClientRights(Optional<String> principal) {
                     hasAcls && !allows(onCluster, ALTER),
                     "Baton's user lacks Alter on the cluster, %s, or run %s --cluster --operation Alter"
                         .formatted(unfenced, allow()))),
-            "ACLs can shut other producers out, but for Kafka's super users"),
+            "ACLs can shut other producers out, but for Kafka's super users; from the first cutover on, change ACLs through Baton, as Kafka ignores a change that the fence has made already"),
         Check.of(
             "brokers' configs",
             Result.WARNING,

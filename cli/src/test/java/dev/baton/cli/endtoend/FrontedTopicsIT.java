@@ -186,6 +186,7 @@ class FrontedTopicsIT {
 
       fronted.leaveBaton();
       fronted.assertCommitsOnKafka("g", Map.of(FIRST, 1L));
+      fronted.recreateOnKafka("g");
       fronted.awaitNoProblem();
       fronted.cut();
       assertThat(values(realm.bootstrap("new"), FIRST))

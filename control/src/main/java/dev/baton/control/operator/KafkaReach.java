@@ -134,7 +134,7 @@ final class KafkaReach implements KafkaOracle {
         problems.add(
             new Problem(
                 Adoptions.KAFKA,
-                "it has deleted topic %s, which Baton keeps, as it has taken its writes"
+                "it has deleted topic %s, which Baton keeps, as it has taken its writes; groups that were on Kafka keep their offsets of some seconds before"
                     .formatted(notes.getLostTopic()),
                 "release the move and retire Kafka, or delete the topic on Baton too"));
       }

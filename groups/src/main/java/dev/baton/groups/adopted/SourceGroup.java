@@ -46,6 +46,7 @@ final class SourceGroup {
           + " offsets.retention.minutes, however lately they were committed; before its consumers"
           + " start, export them with kafka-consumer-groups, delete it, and reset it from the file";
 
+  private static final Failure STILL_HELD = new Failure("Baton is still its member on Kafka");
   private static final Logger LOG = LoggerFactory.getLogger(SourceGroup.class);
 
   private final String name;
@@ -162,7 +163,7 @@ final class SourceGroup {
             Long digest = copies.digestOf(theirs);
             Runnable copied =
                 () -> {
-                  digests.put(name, digest);
+                  digests.compute(name, (_, _) -> theirs.isEmpty() ? null : digest);
                   done.run();
                 };
             if (digest.equals(digests.get(name))) {
@@ -250,16 +251,20 @@ final class SourceGroup {
     }
 
     void leave() {
-      whileCurrent(() -> kafka.leave(name, this::watch, failed));
+      whileCurrent(() -> kafka.leave(name, () -> watch(() -> failed.accept(STILL_HELD)), failed));
     }
 
     /** Undoes what Baton's membership has left on Kafka, or a join that has come late (G13). */
     void watch() {
+      watch(this::leave);
+    }
+
+    private void watch(Runnable ifHeld) {
       kafka.describe(
           name,
           standing -> {
             if (standing == Standing.HELD) {
-              leave();
+              ifHeld.run();
             } else if (standing == Standing.DATED_BY_LAST_LEAVE && onlyAssigns(standing)) {
               kafka.dateByCommits(name, () -> noteLeft(true, false), _ -> noteLeft(true, true));
             } else {

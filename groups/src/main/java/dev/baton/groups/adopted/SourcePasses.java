@@ -101,7 +101,7 @@ final class SourcePasses {
   /** Groups with offsets here and no record, which this term has found to be Kafka's. */
   private final Set<String> inspected = new HashSet<>();
 
-  /** Like the next, it has only groups that have offsets on one side. */
+  /** See {@link Pass#backUp}. Like the other sets, it has only groups with offsets here. */
   private final Map<String, Long> backups = new HashMap<>();
 
   /** Those that {@link #settle} has copied, and that nobody has asked for since. */
