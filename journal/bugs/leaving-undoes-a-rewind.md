@@ -11,7 +11,7 @@ And a group whose offset had been lowered as it came, because the two logs diffe
 
 | The offset on Baton | Kafka gets |
 |---|---|
-| Was deleted, or is rewound and has not caught up | Baton's |
+| Was deleted, by itself or with its group, or is rewound and has not caught up | Baton's |
 | Came lowered, and Kafka's is higher | Nothing |
 | Lies where the logs may differ | The offset up to which they are the same |
 | Was committed by a client | Baton's, unless Kafka's is higher and its topic has had commits there since |
@@ -22,6 +22,4 @@ A commit that is left alone also keeps its leader epoch on Kafka.
 **Wrong guess.** "A client's commit on Baton always wins" needs no mark. But the usual lapse is that Baton is away and the consumers go on at Kafka, and they would read all of that again.
 Comparing with the imported offset misses a rewind that stays above it.
 
-**Left.** Deleting a whole group on Baton leaves no mark, so after a lapse Kafka keeps its offsets of the topics that have had commits there.
-
-**Tests.** `SourceGateTest.aLapseUndoesNoRewindUntilTheGroupHasCaughtUp` and the three after it, and `FrontedGroupsIT.leavingAfterALapseKeepsARewind`.
+**Tests.** `SourceGateTest.aLapseUndoesNoRewindUntilTheGroupHasCaughtUp` and the four after it, and `FrontedGroupsIT.leavingAfterALapseKeepsARewind`.

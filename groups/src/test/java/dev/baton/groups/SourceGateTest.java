@@ -404,6 +404,19 @@ final class SourceGateTest extends RealmFixture {
   }
 
   @Test
+  void aLapseDoesNotBringBackAGroupThatWasDeletedOnBaton() {
+    kafka.offsets.put(1, 7L);
+    assertThat(client.deleteGroup()).isEqualTo(Errors.NONE);
+    assertThat(client.commitPatiently(Member.NONE, 5)).isEqualTo(Errors.NONE);
+    kafka.expireBatonsSession();
+    kafka.commit(45);
+
+    handBack();
+
+    assertThat(kafka.offsets).isEqualTo(Map.of(0, 5L));
+  }
+
+  @Test
   void aGroupThatCameLoweredDoesNotReadKafkasRecordsAgainUnlessItWasRewound() {
     Map.of(35L, 40L, 10L, 10L)
         .forEach(

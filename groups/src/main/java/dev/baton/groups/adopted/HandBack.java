@@ -27,10 +27,14 @@ final class HandBack {
   /** The topics on which someone has committed on Kafka since the group came. */
   private final Set<String> overtaken;
 
-  HandBack(GroupSide side, Stored ours, List<Position> theirs) {
+  /** Deleting the group on Baton has rewound all of its offsets. */
+  private final boolean wasDeleted;
+
+  HandBack(GroupSide side, Stored ours, long creation, List<Position> theirs) {
     this.side = side;
     this.ours = ours;
     overtaken = overtakenTopics(side, theirs);
+    wasDeleted = side.getCreation() != 0 && side.getCreation() != creation;
   }
 
   /** Notes what Kafka had when the group came, and where Baton has stored less than that. */
@@ -79,7 +83,8 @@ final class HandBack {
         });
     theirs.forEach(
         (partition, it) -> {
-          boolean isDeleted = ours.changed().contains(partition) || !overtaken.contains(it.topic());
+          boolean isDeleted =
+              wasDeleted || ours.changed().contains(partition) || !overtaken.contains(it.topic());
           if (!lowered.containsKey(partition) && isDeleted) {
             commits.add(new Position(it.topic(), it.partition(), -1, ""));
           }
@@ -88,7 +93,7 @@ final class HandBack {
   }
 
   private boolean staysOnKafka(PartitionId partition, Position lowered, Position ofKafka) {
-    if (ours.rewound().contains(partition)) {
+    if (wasDeleted || ours.rewound().contains(partition)) {
       return false;
     } else if (cameLowered(ofKafka) && ofKafka.offset() > lowered.offset()) {
       return true; // The group has read Kafka's own records up to there.

@@ -73,6 +73,11 @@ public final class OffsetCopies {
     return topicIndex.groups();
   }
 
+  /** It changes when the group is deleted. */
+  long creationOf(String group) {
+    return topicIndex.of(group).getCreation();
+  }
+
   /** Takes no more commits of the group. Earlier ones are sent before any later entry commits. */
   void close(String group) {
     store.close(group);

@@ -135,7 +135,11 @@ final class SourceGroup {
     }
 
     private void open(List<Position> theirs, Collection<Position> imported) {
-      var taken = GroupSide.newBuilder().setPhase(TAKEN).setOnlyAssigns(side.getOnlyAssigns());
+      var taken =
+          GroupSide.newBuilder()
+              .setPhase(TAKEN)
+              .setOnlyAssigns(side.getOnlyAssigns())
+              .setCreation(copies.creationOf(name));
       enter(
           HandBack.noteArrival(taken, theirs, imported).build(),
           () -> {
@@ -236,6 +240,7 @@ final class SourceGroup {
     }
 
     private void export(Stored ours, Map<PartitionId, Position> lowered) {
+      long creation = copies.creationOf(name);
       // Baton's copies become imports again, or they would claim the group for good (G8).
       Runnable finish =
           () -> copies.replace(name, lowered, () -> enter(LEAVING, this::leave), failed);
@@ -246,7 +251,9 @@ final class SourceGroup {
           theirs ->
               copies.place(
                   theirs,
-                  placed -> send.accept(new HandBack(side, ours, theirs).commits(lowered, placed)),
+                  placed ->
+                      send.accept(
+                          new HandBack(side, ours, creation, theirs).commits(lowered, placed)),
                   failed));
     }
 
