@@ -5,6 +5,7 @@ import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.core.api.SourceKafka.Appended;
 import dev.baton.core.api.SourceKafka.Failed;
+import dev.baton.core.api.SourceKafka.OutOfSequence;
 import dev.baton.core.api.SourceKafka.Rejected;
 import dev.baton.core.api.SourceKafka.Stored;
 import dev.baton.core.port.Scheduler;
@@ -49,6 +50,13 @@ final class Appends {
           Errors.UNSUPPORTED_COMPRESSION_TYPE,
           Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT,
           Errors.POLICY_VIOLATION);
+
+  private static final Set<Errors> OUT_OF_SEQUENCE =
+      Set.of(
+          Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
+          Errors.DUPLICATE_SEQUENCE_NUMBER,
+          Errors.INVALID_PRODUCER_EPOCH,
+          Errors.UNKNOWN_PRODUCER_ID);
 
   private record Append(KafkaPartition partition, MemoryRecords batch, long askedAtMs) {}
 
@@ -137,6 +145,9 @@ final class Appends {
       return new Stored(answer.baseOffset());
     }
     ApiException cause = error.exception(answer.errorMessage());
+    if (OUT_OF_SEQUENCE.contains(error)) {
+      return new OutOfSequence(String.valueOf(cause.getMessage()));
+    }
     return TOO_LARGE.contains(error) || UNFIT.contains(error)
         ? new Rejected(String.valueOf(cause.getMessage()), TOO_LARGE.contains(error))
         : leaders.failed(cause);

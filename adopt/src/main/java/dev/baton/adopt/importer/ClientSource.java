@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 public final class ClientSource implements SourceKafka {
   private final KafkaLeaders leaders;
   private final LogBounds bounds;
+  private final EpochEnds epochEnds;
   private final Reads reads;
   private final Appends appends;
   private final LogComparisons comparisons;
@@ -32,6 +33,7 @@ public final class ClientSource implements SourceKafka {
 
     leaders = new KafkaLeaders(broker, kafka, loop);
     bounds = new LogBounds(broker.scheduler(), leaders, kafka.newLink("bounds"));
+    epochEnds = new EpochEnds(broker.scheduler(), leaders, kafka.newLink("epochs"));
     reads = new Reads(broker.scheduler(), leaders, bounds, kafka::newLink);
     appends = new Appends(broker.scheduler(), leaders, kafka.newLink("producer"));
     comparisons = new LogComparisons(broker, kafka, loop);
@@ -72,6 +74,17 @@ public final class ClientSource implements SourceKafka {
         failed -> failed,
         done,
         (it, answer) -> bounds.ask(it, KafkaSource.Bound.END, answer));
+  }
+
+  @Override
+  public void endOfEpoch(PartitionId partition, int epoch, Consumer<Measured> done) {
+    if (leaders.isDeleted(partition)) {
+      leaders.soon(() -> done.accept(new Deleted()));
+    } else {
+      reads.expectRecords(partition);
+      leaders.call(
+          partition, failed -> failed, done, (it, answer) -> epochEnds.ask(it, epoch, answer));
+    }
   }
 
   @Override

@@ -80,6 +80,11 @@ final class KafkaLeaders {
         });
   }
 
+  boolean isDeleted(PartitionId id) {
+    Topic topic = realm.catalog().topic(id.topic());
+    return topic != null && kafka.view().hasDeleted(TopicIds.of(realm.catalog(), topic));
+  }
+
   private void failOutdated() {
     KafkaView view = kafka.view();
     for (Call call : List.copyOf(unanswered)) {

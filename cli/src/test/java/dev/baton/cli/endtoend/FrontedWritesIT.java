@@ -167,7 +167,7 @@ class FrontedWritesIT {
   }
 
   @Test
-  void aBatchThatIsDelayedPastTheSealAppearsOnceAndEndsTheWayBack() throws Exception {
+  void aBatchThatIsDelayedPastTheCutAppearsOnceAndKeepsTheWayBack() throws Exception {
     try (var trap = new ProduceTrap(kafka.address(0), "delayed")) {
       fronted.upWithoutLogins(1, "advertised.listeners=PLAINTEXT://" + trap.address());
       fronted.createTopic(LEDGER.topic(), 1);
@@ -183,15 +183,17 @@ class FrontedWritesIT {
       realm.local("start", leader.id());
       fronted.awaitNoProblem();
       fronted.cut();
-      assertThat(fronted.write("", fronted.baton(), LEDGER, "second")).isOne();
-      Program.await("it is written back", () -> valuesAt(fronted.direct()).size() == 2);
+      assertThat(fronted.write("", fronted.baton(), LEDGER, "second")).isEqualTo(2);
+      Program.await("it is written back", () -> valuesAt(fronted.direct()).size() == 3);
 
       trap.open();
 
-      fronted.awaitStatus("the way back is lost");
-      assertThat(write(leaderOnBaton(), late)).isEqualTo(2);
-      assertThat(write(leaderOnBaton(), late)).isEqualTo(2);
-      assertThat(valuesAt(fronted.baton())).containsExactly("first", "second", "delayed");
+      assertThat(write(leaderOnBaton(), late)).isOne();
+      realm.baton("move", "report");
+      both.move("back");
+      for (String side : List.of(fronted.direct(), fronted.baton())) {
+        assertThat(valuesAt(side)).containsExactly("first", "delayed", "second");
+      }
     }
   }
 
@@ -211,6 +213,43 @@ class FrontedWritesIT {
     fronted.awaitStatus("Kafka took a direct write");
     assertThat(realm.refusal("move", "report")).contains(LEDGER.toString());
     assertThat(realm.refusal("move", "release")).contains("Baton lacks those records");
+  }
+
+  @Test
+  void aDirectWriteAfterTheReleaseFailsTheReportAndTheRetirement() throws Exception {
+    fronted.upWithoutLogins(1);
+    fronted.createTopic(LEDGER.topic(), 1);
+    fronted.adopt();
+    fronted.cut();
+    both.move("release");
+    realm.baton("move", "report");
+
+    assertThat(fronted.write("", fronted.direct(), LEDGER, "forgotten")).isZero();
+
+    assertThat(realm.refusal("retire", "kafka")).contains(LEDGER + ": Kafka took a direct write");
+    assertThat(realm.refusal("move", "report")).contains(LEDGER.toString());
+    realm.baton("retire", "kafka", "--wait", "--accept", "health");
+  }
+
+  /** The follower's fetch waits for 20 s, from the acknowledgement of the first record on. */
+  @Test
+  void aCutWaitsForARecordAboveTheHighWatermark() throws Exception {
+    fronted.upWithoutLogins(2, "replica.fetch.wait.max.ms=20000", "replica.fetch.min.bytes=10000");
+    fronted.createTopic(LEDGER.topic(), 1);
+    fronted.adopt();
+    String first = "x".repeat(20_000);
+    assertThat(fronted.write("", fronted.direct(), LEDGER, first)).isZero();
+    Map<String, Object> config = Map.of("bootstrap.servers", fronted.direct(), "acks", "1");
+    try (var producer =
+        new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      producer.send(new ProducerRecord<>(LEDGER.topic(), "hidden")).get();
+    }
+    assertThat(valuesAt(fronted.direct())).hasSize(1);
+
+    fronted.cut();
+
+    assertThat(valuesAt(fronted.baton())).containsExactly(first, "hidden");
+    realm.baton("move", "report");
   }
 
   private Node leaderNode() throws Exception {

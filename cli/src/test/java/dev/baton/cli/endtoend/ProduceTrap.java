@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.utils.Utils;
 
-/** Stands before one broker, and delays each produce request that has a certain value. */
+/** Stands before one broker, and delays the first produce request that has a certain value. */
 final class ProduceTrap implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final CompletableFuture<Void> sprung = new CompletableFuture<>();
@@ -37,7 +37,7 @@ final class ProduceTrap implements AutoCloseable {
     return sprung.isDone();
   }
 
-  /** The delayed requests then reach the broker, even if their sender has died. */
+  /** The delayed request then reaches the broker, even if its sender has died. */
   void open() {
     opened.complete(null);
   }
@@ -60,8 +60,8 @@ final class ProduceTrap implements AutoCloseable {
 
   private void delay(ByteBuffer request) {
     if (request.getShort(0) == ApiKeys.PRODUCE.id
-        && ISO_8859_1.decode(request).toString().contains(value)) {
-      sprung.complete(null);
+        && ISO_8859_1.decode(request).toString().contains(value)
+        && sprung.complete(null)) {
       opened.join();
     }
   }

@@ -198,6 +198,7 @@ public final class Inspections {
     long bytesRead;
     int attempts;
     boolean finished;
+    Compared kafkasEnd = Compared.EQUAL;
 
     /** None for a partition that has been deleted meanwhile. */
     Inspection.@Nullable Partition row;
@@ -213,6 +214,19 @@ public final class Inspections {
       attempts++;
       if (request.depth() == Inspection.Depth.ALL) {
         calls.call(item.id(), Requests.BARRIER, this::ask);
+      } else if (request.depth() == Inspection.Depth.MOVED
+          && Adoptions.watchesKafka(item.route())) {
+        // A direct write that this finds is then in the leader's route.
+        KafkaEnds.readOne(
+            calls,
+            item.id(),
+            read -> {
+              kafkasEnd =
+                  Replies.isOk(read) || read.getStatus() == Status.REFUSED
+                      ? Compared.EQUAL
+                      : new Compared(Inspection.Verdict.UNANSWERED, read.getReason());
+              ask(Replies.OK);
+            });
       } else {
         ask(Replies.OK);
       }
@@ -244,13 +258,15 @@ public final class Inspections {
               if (unanswered.remove(node) && unanswered.isEmpty()) {
                 conclude(
                     route,
-                    Verdicts.of(
-                        item.name(),
-                        request.depth(),
-                        route,
-                        Replies.isOk(end),
-                        List.copyOf(nodes),
-                        found));
+                    Verdicts.with(
+                        Verdicts.of(
+                            item.name(),
+                            request.depth(),
+                            route,
+                            Replies.isOk(end),
+                            List.copyOf(nodes),
+                            found),
+                        kafkasEnd));
               }
             });
       }

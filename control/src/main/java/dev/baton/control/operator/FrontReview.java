@@ -50,7 +50,7 @@ record FrontReview(List<Survey.Item> items) {
             "no producer has lately written directly to Kafka, and any that does will be refused"));
   }
 
-  /** After the release Kafka gets no more records, and nobody looks for direct writes. */
+  /** After the release Kafka gets no more records. These are the routes, which may be old. */
   Check toRelease() {
     return Check.of(
         "release",

@@ -1,9 +1,11 @@
 package dev.baton.control.operator;
 
+import dev.baton.control.inquiry.KafkaEnds;
 import dev.baton.control.move.KafkaMove;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Operator.Risk;
+import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
@@ -25,7 +27,8 @@ import java.util.function.Predicate;
  * Decides whether an adopted Kafka may be switched off for good. A release is final, so an old
  * route can only delay that.
  */
-record KafkaRetirement(Host host, CatalogCopy catalog, NodeAdopter adopter, List<Risk> accepted) {
+record KafkaRetirement(
+    Host host, CatalogCopy catalog, Calls calls, NodeAdopter adopter, List<Risk> accepted) {
   /** Time for the controller to tell the partitions of a small realm. */
   private static final long DETACH_MS = 1_000;
 
@@ -70,12 +73,16 @@ record KafkaRetirement(Host host, CatalogCopy catalog, NodeAdopter adopter, List
           "still need Kafka",
           done,
           () ->
-              unlessAny(
-                  route ->
-                      route.getUpstream().getLacksDirectWrites() && !accepted.contains(Risk.HEALTH),
-                  "lack records that were written on Kafka after their cut; save those, and add --accept health",
-                  refusal -> done.accept(Replies.refused(refusal.getReason())),
-                  () -> adopter.awaitSide(done, side -> unlessLateGroup(side, done))));
+              ifKafkaIsRead(
+                  done, () -> adopter.awaitSide(done, side -> unlessLateGroup(side, done))));
+    }
+  }
+
+  private void ifKafkaIsRead(Consumer<Reply> failed, Runnable next) {
+    if (accepted.contains(Risk.HEALTH)) {
+      next.run();
+    } else {
+      KafkaEnds.read(host, catalog, calls, Replies.then(_ -> next.run(), failed));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.baton.control.operator;
 import dev.baton.control.clients.ClientGate;
 import dev.baton.control.clients.MoveClients;
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.inquiry.KafkaEnds;
 import dev.baton.control.move.KafkaMove;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.PlacementTrial;
@@ -13,6 +14,7 @@ import dev.baton.core.api.Operator.MoveLimits;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
@@ -48,13 +50,15 @@ final class Moves {
 
   private final Host host;
   private final CatalogCopy catalog;
+  private final Calls calls;
   private final Inquiries inquiries;
   private final NodeAdopter adopter;
   private final LinkTerms linkTerms;
 
-  Moves(Host host, CatalogCopy catalog, Inquiries inquiries, NodeAdopter adopter) {
+  Moves(Host host, CatalogCopy catalog, Calls calls, Inquiries inquiries, NodeAdopter adopter) {
     this.host = host;
     this.catalog = catalog;
+    this.calls = calls;
     this.inquiries = inquiries;
     this.adopter = adopter;
     linkTerms = new LinkTerms(host, catalog);
@@ -123,6 +127,11 @@ final class Moves {
                           current.getFrom(),
                           accept,
                           Replies.then(_ -> record.run(), done));
+          Runnable ifKafkaIsRead =
+              isKafka(current.getFrom())
+                  ? () ->
+                      KafkaEnds.read(host, catalog, calls, Replies.then(_ -> release.run(), done))
+                  : release;
           Runnable ifKafkaFits =
               isKafka(current.getFrom()) || isFronting()
                   ? () ->
@@ -133,7 +142,7 @@ final class Moves {
                               .toList(),
                           true,
                           plan ->
-                              Replies.then(_ -> release.run(), done)
+                              Replies.then(_ -> ifKafkaIsRead.run(), done)
                                   .accept(KafkaPreflight.verdictOnRelease(plan)))
                   : release;
           if (accept.contains(Risk.HEALTH)) {

@@ -62,7 +62,7 @@ public final class NodeOperator implements Operator {
     this.calls = calls;
     this.inquiries = inquiries;
     this.adopter = new NodeAdopter(host, catalog, bootstrap, inquiries, drainer);
-    this.moves = new Moves(host, catalog, inquiries, adopter);
+    this.moves = new Moves(host, catalog, calls, inquiries, adopter);
     this.moveWatch = new MoveWatch(host, catalog, inquiries, adopter);
     this.inspections = new Inspections(host, catalog, calls, inquiries, adopter::side);
     this.retirement = new Retirement(host, catalog, inquiries);
@@ -80,7 +80,7 @@ public final class NodeOperator implements Operator {
     this.calls = shared.calls;
     this.inquiries = shared.inquiries;
     this.adopter = shared.adopter;
-    this.moves = new Moves(host, catalog, inquiries, adopter);
+    this.moves = new Moves(host, catalog, calls, inquiries, adopter);
     this.moveWatch = shared.moveWatch;
     this.inspections = shared.inspections;
     this.retirement = new Retirement(host, catalog, inquiries);
@@ -182,7 +182,7 @@ public final class NodeOperator implements Operator {
   @Override
   public void retire(String cluster, List<Risk> accept, Consumer<Reply> done) {
     if (Adoptions.isNamedBy(catalog.adoptedKafka(), cluster)) {
-      new KafkaRetirement(host, catalog, adopter, accept).retire(done);
+      new KafkaRetirement(host, catalog, calls, adopter, accept).retire(done);
     } else {
       retirement.retire(cluster, accept, done);
     }

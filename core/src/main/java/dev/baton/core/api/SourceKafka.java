@@ -18,13 +18,16 @@ import java.util.function.Consumer;
  * fails, even if another has its name.
  */
 public interface SourceKafka {
+  /** For {@link #endOfEpoch}: that of the partition's present leader. */
+  int PRESENT_EPOCH = -1;
+
   /** What came of {@link #append}. */
   sealed interface Appended {}
 
   /** What came of {@link #fetch}. */
   sealed interface Fetched {}
 
-  /** What came of {@link #end}. */
+  /** What came of {@link #end} or {@link #endOfEpoch}. */
   sealed interface Measured {}
 
   /** All in-sync replicas have the batch, from this call or an earlier one. */
@@ -32,9 +35,12 @@ public interface SourceKafka {
 
   /**
    * The batch itself is unfit, as for its size or its timestamps, and this call stored nothing. An
-   * error about its sequence, its producer's epoch or Baton's rights is {@link Failed}.
+   * error about Baton's rights is {@link Failed}.
    */
   record Rejected(String reason, boolean isTooLarge) implements Appended {}
+
+  /** By its sequence or its producer's epoch, Kafka expects another batch, and stored nothing. */
+  record OutOfSequence(String cause) implements Appended {}
 
   /**
    * Whole batches below the high watermark, from the one that holds the offset. There are none if
@@ -51,8 +57,10 @@ public interface SourceKafka {
    */
   record Truncated(long keptTo) implements Fetched {}
 
-  /** The high watermark. It lies past every batch that was acknowledged before the call. */
   record End(long offset) implements Measured {}
+
+  /** Kafka has deleted the topic. */
+  record Deleted() implements Measured {}
 
   /** Any other error, or no answer. An append may have taken effect, or may yet. */
   record Failed(String cause) implements Appended, Fetched, Measured {}
@@ -78,8 +86,14 @@ public interface SourceKafka {
    */
   void fetch(PartitionId partition, long offset, int lastEpoch, Consumer<Fetched> done);
 
-  /** As ListOffsets for the latest offset. */
+  /** The high watermark. It lies past every batch that a consumer had read before the call. */
   void end(PartitionId partition, Consumer<Measured> done);
+
+  /**
+   * Where the leader's log leaves that leader epoch, or zero if it has lost all of the epoch. For
+   * the present one that is the log's very end, past batches that a follower has yet to fetch.
+   */
+  void endOfEpoch(PartitionId partition, int epoch, Consumer<Measured> done);
 
   /** Compares the copy with Kafka's log by what they mean, while the answer is wanted. */
   void compare(PartitionId partition, BooleanSupplier isWanted, Consumer<Compared> done);

@@ -159,13 +159,16 @@ public final class Adoptions {
         && copy.getCheckedTo() >= copy.getDoubtedTo();
   }
 
+  /** Whether a fronted partition has been cut, and its leader looks for direct writes on Kafka. */
+  public static boolean watchesKafka(Route route) {
+    Upstream upstream = route.getUpstream();
+    return upstream.getFronted() && upstream.getPhase() == Upstream.Phase.ADOPTED;
+  }
+
   /** Whether a fronted partition's batches are written back to Kafka. */
   public static boolean isWrittenBack(Route route) {
     Upstream upstream = route.getUpstream();
-    return upstream.getFronted()
-        && upstream.getPhase() == Upstream.Phase.ADOPTED
-        && !upstream.getDiverged()
-        && !upstream.getWish().getReleased();
+    return watchesKafka(route) && !upstream.getDiverged() && !upstream.getWish().getReleased();
   }
 
   /** The records from this offset on must stay as they are, since Kafka has yet to get them. */

@@ -35,6 +35,12 @@ public sealed interface BarrierRequest {
   /** A {@link Confirm} of a fronted partition that first checks all that Kafka's log has now. */
   record CompareWithKafka() implements BarrierRequest {}
 
+  /**
+   * Reads Kafka's log of a fronted partition that has been cut to its very end. It is refused if
+   * that has a record which Baton lacks.
+   */
+  record ReadKafkaToEnd() implements BarrierRequest {}
+
   /** Sets room aside for an offset that will be committed. A refusal is that of a plain commit. */
   record PromiseCommit(Commit pending) implements BarrierRequest {}
 
@@ -114,6 +120,8 @@ public sealed interface BarrierRequest {
       return new AwaitTrimTurn(wire.getBeforeTrimTo());
     } else if (wire.getComparesWithKafka()) {
       return new CompareWithKafka();
+    } else if (wire.getReadsKafkaToEnd()) {
+      return new ReadKafkaToEnd();
     }
     return Confirm.PLAIN;
   }
@@ -142,6 +150,7 @@ public sealed interface BarrierRequest {
       case DescribeQuorum _ -> wire.setWithQuorum(true);
       case AwaitTrimTurn it -> wire.setBeforeTrimTo(it.beforeOffset());
       case CompareWithKafka _ -> wire.setComparesWithKafka(true);
+      case ReadKafkaToEnd _ -> wire.setReadsKafkaToEnd(true);
       case PromiseCommit it -> wire.setPendingCommit(it.pending());
       case ConfirmCopies it -> wire.setConfirmsCopies(true).setCopiesOfOffset(it.offset());
       case ExpectRetry it -> wire.setWriter(it.writer()).setCrossedBatch(it.checksum());

@@ -106,6 +106,9 @@ public final class FeatureLevel {
   /** Shards keep copies of the offsets of groups that are still on a Kafka. */
   public static final int OFFSET_BACKUPS = 14;
 
+  /** A fronted partition logs each batch before it forwards it to Kafka. */
+  public static final int LOGGED_FORWARDS = 14;
+
   public static final int LATEST = 14;
 
   /**

@@ -13,6 +13,8 @@ import dev.baton.core.proto.Transaction;
 public final class Requests {
   public static final Request COMPARE_WITH_KAFKA = new CompareWithKafka().toRequest();
 
+  public static final Request READ_KAFKA_TO_END = new BarrierRequest.ReadKafkaToEnd().toRequest();
+
   public static final Request BARRIER = BarrierRequest.Confirm.PLAIN.toRequest();
 
   private Requests() {}

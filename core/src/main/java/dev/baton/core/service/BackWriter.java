@@ -3,6 +3,7 @@ package dev.baton.core.service;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.SourceKafka.Appended;
 import dev.baton.core.api.SourceKafka.Failed;
+import dev.baton.core.api.SourceKafka.OutOfSequence;
 import dev.baton.core.api.SourceKafka.Rejected;
 import dev.baton.core.api.SourceKafka.Stored;
 import dev.baton.core.model.Adoptions;
@@ -168,6 +169,7 @@ final class BackWriter {
             isMerged && rejected.isTooLarge() ? Math.ceilDiv(mergedBytes, 2) : mergedBytes;
         startAgain(rejected.reason());
       }
+      case OutOfSequence refused -> startAgain(refused.cause());
       case Failed failed -> startAgain(failed.cause());
     }
   }

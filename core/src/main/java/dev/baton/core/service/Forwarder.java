@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.api.SourceKafka.Appended;
 import dev.baton.core.api.SourceKafka.Failed;
+import dev.baton.core.api.SourceKafka.OutOfSequence;
 import dev.baton.core.api.SourceKafka.Rejected;
 import dev.baton.core.api.SourceKafka.Stored;
 import dev.baton.core.call.Service;
 import dev.baton.core.codec.Payloads;
 import dev.baton.core.model.AppendTimes;
 import dev.baton.core.model.BatchHeaders;
+import dev.baton.core.model.ForwardedBatch;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Forwarded;
 import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
@@ -70,7 +73,12 @@ final class Forwarder {
     final long sinceMs;
     final List<Consumer<Reply>> waiters = new ArrayList<>(1);
     State state = State.WAITING;
+
+    /** Or logged, in which case a later leader sends it. */
     boolean wasSent;
+
+    /** By Kafka's last answer. */
+    boolean isOutOfSequence;
 
     Pending(Records batch, long sinceMs) {
       this.batch = batch;
@@ -103,6 +111,7 @@ final class Forwarder {
   private final OffsetWaits copy;
   private final OutOfOrderBatches outOfOrder;
   private final LastingFailure failure;
+  private final ForwardLog logged;
 
   /** Each producer's batches that have no answer, with no gap between them. None is empty. */
   private final Map<Long, List<Pending>> lines = new LinkedHashMap<>();
@@ -119,6 +128,7 @@ final class Forwarder {
     this.data = data;
     this.copy = copy;
     failure = new LastingFailure(partition.scheduler());
+    logged = new ForwardLog(partition);
     outOfOrder =
         new OutOfOrderBatches(
             node.host, partition.id(), node.gaps, this::forward, this::refuseForGap);
@@ -152,12 +162,30 @@ final class Forwarder {
     }
   }
 
+  /** Sends the logged batches for which no client waits, as the last leader's. */
+  void resume() {
+    for (Forwarded unsettled : logged.unsettled()) {
+      long id = unsettled.getProducerId();
+      if (!lines.containsKey(id)
+          && !refusing.contains(id)
+          && logged.oldestOf(id).filter(unsettled::equals).isPresent()) {
+        Records batch = ForwardLog.recordsOf(unsettled);
+        Reply verdict = objection(batch);
+        if (verdict == null) {
+          enqueue(batch, _ -> {});
+        } else if (!stopped) {
+          logged.drop(ForwardedBatch.of(unsettled));
+        }
+      }
+    }
+  }
+
   /** Kafka may have a copy of the batch from an earlier leader, so the copy catches up first. */
   void findRetry(Request request, Consumer<Reply> done) {
     long id = request.getFindRetry().getProducerId();
     copy.awaitEnd(
         isLevel -> {
-          if (isLevel && !lines.containsKey(id)) {
+          if (isLevel && !lines.containsKey(id) && logged.oldestOf(id).isEmpty()) {
             refuse(request, done);
           } else {
             done.accept(UNDECIDED);
@@ -180,9 +208,10 @@ final class Forwarder {
         });
   }
 
-  /** Whether a client waits for this batch of Kafka's. */
+  /** Whether this batch of Kafka's is one that was forwarded. */
   boolean awaits(KafkaBatch batch) {
-    return awaiting(batch) != null;
+    return awaiting(batch) != null
+        || (batch.hasProducerId() && logged.has(ForwardedBatch.of(batch)));
   }
 
   /** These have committed. */
@@ -251,14 +280,30 @@ final class Forwarder {
         .filter(it -> it.state != State.STORED)
         .findFirst()
         .filter(it -> it.state == State.WAITING)
-        .ifPresent(this::send);
+        .ifPresent(this::logAndSend);
+  }
+
+  private void logAndSend(Pending pending) {
+    boolean wasSent = pending.wasSent;
+    pending.state = State.SENDING;
+    pending.wasSent = true;
+    logged.add(
+        pending.batch,
+        reply -> {
+          if (!Replies.isOk(reply)) {
+            pending.wasSent = wasSent || reply.getStatus() == Status.OUTCOME_UNKNOWN;
+            retryLater(pending);
+          } else if (lines
+              .getOrDefault(pending.batch.getProducerId(), List.of())
+              .contains(pending)) {
+            send(pending);
+          }
+        });
   }
 
   /** A port may have lent the batch an epoch, which Kafka must see too. */
   private void send(Pending pending) {
     Records batch = pending.batch;
-    pending.state = State.SENDING;
-    pending.wasSent = true;
     node.append(
         partition.id(),
         BatchHeaders.withProducer(
@@ -270,16 +315,15 @@ final class Forwarder {
   }
 
   private void onAppended(Pending pending, Appended appended) {
+    pending.isOutOfSequence = appended instanceof OutOfSequence;
     switch (appended) {
       case Stored _ -> {
         failure.onPassed();
         pending.state = State.STORED;
         sendNext(pending.batch.getProducerId());
       }
-      case Failed failed -> {
-        failure.onFailed(failed.cause());
-        retryLater(pending);
-      }
+      case Failed failed -> onFailed(pending, failed.cause());
+      case OutOfSequence refused -> onFailed(pending, refused.cause());
       // Kafka validates before it looks for a duplicate, and may have taken an earlier copy.
       case Rejected rejected ->
           copy.awaitEnd(
@@ -291,6 +335,11 @@ final class Forwarder {
                 }
               });
     }
+  }
+
+  private void onFailed(Pending pending, String cause) {
+    failure.onFailed(cause);
+    retryLater(pending);
   }
 
   private void retryLater(Pending pending) {
@@ -313,6 +362,7 @@ final class Forwarder {
     }
     List<Pending> failed = List.copyOf(line.subList(index, line.size()));
     remove(id, failed);
+    logged.drop(ForwardedBatch.of(pending.batch));
     Reply.Builder why = Reply.newBuilder().setReason("Kafka refused it: " + rejected.reason());
     Reply cause = why.setTooLarge(rejected.isTooLarge()).build();
     refuse(
@@ -344,9 +394,14 @@ final class Forwarder {
     for (long id : List.copyOf(lines.keySet())) {
       List<Pending> line = lines.get(id);
       if (line != null && line.getFirst().sinceMs <= sinceMs) {
+        // Kafka would refuse a late copy too, so such a batch need not hold up the cut.
+        line.stream()
+            .filter(it -> it.isOutOfSequence)
+            .forEach(it -> logged.drop(ForwardedBatch.of(it.batch)));
         giveUp(id, NOT_TAKEN);
       }
     }
+    resume();
     expireLater();
   }
 

@@ -66,7 +66,7 @@ final class FrontCopy {
     this.partition = partition;
     this.node = partition.node();
     this.onRound = onRound;
-    waits = new OffsetWaits(partition, () -> partition.data().copiedTo());
+    waits = new OffsetWaits(partition, () -> partition.data().copiedTo(), this::lastEpoch);
     failure = new LastingFailure(partition.scheduler());
     forwarder = new Forwarder(partition, data, waits);
     isNear = partition.upstream().getCaughtUp();
@@ -76,6 +76,7 @@ final class FrontCopy {
 
   /** A partition with nothing to copy needs no turn among those that have. */
   void start() {
+    forwarder.resume();
     if (isNear) {
       fetch();
       return;
@@ -109,7 +110,7 @@ final class FrontCopy {
 
   /** Says whether the copy has come to have all that Kafka has now, and no more. */
   void confirm(Consumer<Boolean> done) {
-    waits.awaitSameEnd(done);
+    waits.awaitReadable(done);
   }
 
   /** Gives the entry of the cut once the copy is at Kafka's end, or else nothing. */
@@ -123,6 +124,10 @@ final class FrontCopy {
                   .mapToObj(id -> FrontChange.newBuilder().setAdopt(adopt.setWriterId(id)))
                   .findAny());
         });
+  }
+
+  private int lastEpoch() {
+    return Adoptions.lastEpoch(partition.data().imports());
   }
 
   private void fetch() {
@@ -140,7 +145,7 @@ final class FrontCopy {
     }
     long copiedTo = partition.data().copiedTo();
     long from = Math.max(copiedTo, logStart);
-    int lastEpoch = from > copiedTo ? -1 : Adoptions.lastEpoch(partition.data().imports());
+    int lastEpoch = from > copiedTo ? -1 : lastEpoch();
     Runnable then =
         () -> {
           endTurn.run();
@@ -255,6 +260,7 @@ final class FrontCopy {
     if (stopped) {
       return;
     }
+    forwarder.resume();
     ImportState logged = partition.data().imports();
     Upstream upstream = partition.upstream();
     boolean isInDoubt = logged.getDoubtedTo() > Math.max(logged.getCheckedTo(), comparedTo);

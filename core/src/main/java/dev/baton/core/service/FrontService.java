@@ -4,6 +4,7 @@ import dev.baton.core.call.Service;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BarrierRequest;
 import dev.baton.core.model.BarrierRequest.CompareWithKafka;
+import dev.baton.core.model.BarrierRequest.ReadKafkaToEnd;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * SHADOWING   FrontCopy imports, and its Forwarder takes the writes
- * ADOPTED     the DataService takes them, and WriteBack sends them on until the release
+ * ADOPTED     the DataService takes them, and WriteBack sends them on until the release. It reads
+ *             Kafka until that is retired
  * </pre>
  *
  * A <b>switch</b> is a cut or a return. It holds new batches, awaits the answers to all others,
@@ -40,7 +43,7 @@ final class FrontService implements Service {
   /** So that a switch that keeps failing leaves writes open most of the time. */
   private static final long SWITCH_AGAIN_MS = 5_000;
 
-  /** A batch that the last leader has forwarded would end the way back, if it came after a cut. */
+  /** Unless forwarded batches are logged, one of the last leader's may be on its way to Kafka. */
   private static final long SETTLE_MS = 2_000;
 
   private static final Reply NOT_COPIED =
@@ -48,6 +51,8 @@ final class FrontService implements Service {
 
   private static final Reply NOT_COMPARED =
       Replies.of(Status.NOT_YET, "its leader has not read Kafka's log to the end");
+
+  private static final Reply HAS_ALL = Reply.newBuilder().setReadKafkaToEnd(true).build();
 
   private static final Reply CANNOT_GO_BACK =
       Replies.refused(
@@ -100,6 +105,8 @@ final class FrontService implements Service {
           .admit(write.getUpstream(), done.andThen(_ -> partition.scheduler().soon(this::review)));
     } else if (BarrierRequest.of(request) instanceof CompareWithKafka) {
       compare(request, done);
+    } else if (BarrierRequest.of(request) instanceof ReadKafkaToEnd) {
+      readKafkaToEnd(request, done);
     } else if (request.hasBarrier()) {
       data.handle(request, bounds -> done.accept(withOpenEnd(bounds)));
     } else if (!needsWriter(request)) {
@@ -168,30 +175,52 @@ final class FrontService implements Service {
 
   /** A group on Kafka may have read a batch that this leader has yet to find there. */
   private void compare(Request barrier, Consumer<Reply> done) {
-    Consumer<Boolean> answer =
-        isSame -> data.handle(barrier, Replies.then(_ -> done.accept(comparison(isSame)), done));
-    if (sameTo().isPresent() || !isOpen) {
-      answer.accept(false);
+    Consumer<Supplier<Reply>> answer =
+        verdict -> data.handle(barrier, Replies.then(_ -> done.accept(verdict.get()), done));
+    Consumer<Boolean> ifSame =
+        isSame -> {
+          if (sameTo().isPresent()) {
+            compare(barrier, done);
+          } else {
+            answer.accept(() -> isSame && sameTo().isEmpty() ? comparison().build() : NOT_COMPARED);
+          }
+        };
+    Optional<Long> sameTo = sameTo();
+    if (sameTo.isPresent()) {
+      partition.keptOf(
+          sameTo.get(),
+          isReleased() ? -1 : kafkaEpoch(),
+          kept -> answer.accept(() -> kept.isEmpty() ? NOT_COMPARED : sameTo(kept.getAsLong())));
+    } else if (!isOpen) {
+      ifSame.accept(false);
     } else if (writeBack != null) {
-      writeBack.confirm(answer);
+      writeBack.confirm(ifSame);
     } else if (forwarding != null && forwarding.copy().keepsUp()) {
-      forwarding.copy().confirm(answer);
+      forwarding.copy().confirm(ifSame);
     } else {
       // The copy is behind, and will have all that Kafka has now before any cut.
-      answer.accept(
+      ifSame.accept(
           underWay == null && partition.upstream().getPhase() == Upstream.Phase.SHADOWING);
     }
   }
 
-  /** A commit before the log's start would make its consumer reset, by default to the end. */
-  private Reply comparison(boolean isSame) {
-    long startOffset = partition.data().startOffset();
-    return sameTo()
-        .map(it -> Reply.newBuilder().setSameTo(Math.max(it, startOffset)).build())
-        .orElse(isSame ? Replies.OK : NOT_COMPARED);
+  private Reply.Builder comparison() {
+    return kafkaEpoch() >= 0 && Routes.isOnKafka(partition.replica().route())
+        ? Reply.newBuilder().setKafkaEpoch(kafkaEpoch()).setOffset(partition.data().copiedTo())
+        : Reply.newBuilder();
   }
 
-  /** How far the two logs are known to be the same, if no more will ever be known. */
+  private int kafkaEpoch() {
+    ImportState copy = partition.data().imports();
+    return copy.hasWrittenBack() ? copy.getWrittenBack().getLastEpoch() : Adoptions.lastEpoch(copy);
+  }
+
+  /** A commit before the log's start would make its consumer reset, by default to the end. */
+  private Reply sameTo(long offset) {
+    return comparison().setSameTo(Math.max(offset, partition.data().startOffset())).build();
+  }
+
+  /** How far the two logs were last known to be the same, if they will never be for longer. */
   private Optional<Long> sameTo() {
     ImportState copy = partition.data().imports();
     if (copy.hasSameTo()) {
@@ -201,6 +230,23 @@ final class FrontService implements Service {
     }
     return Optional.of(copy.getCopiedTo())
         .filter(_ -> partition.upstream().getPhase() == Upstream.Phase.BROKEN);
+  }
+
+  /** Proves that Baton has every record that Kafka had when the request came. */
+  private void readKafkaToEnd(Request barrier, Consumer<Reply> done) {
+    Consumer<Optional<String>> answer =
+        obstacle -> data.handle(barrier, Replies.then(_ -> done.accept(proof(obstacle)), done));
+    if (writeBack == null || partition.upstream().getLacksDirectWrites()) {
+      answer.accept(Optional.of("the partition is changing leader or side"));
+    } else {
+      writeBack.readToEnd(answer);
+    }
+  }
+
+  private Reply proof(Optional<String> obstacle) {
+    return partition.upstream().getLacksDirectWrites()
+        ? Replies.refused(partition.upstream().getFault())
+        : obstacle.map(it -> Replies.of(Status.NOT_YET, it)).orElse(HAS_ALL);
   }
 
   private Consumer<Reply> counted(Consumer<Reply> done) {
@@ -266,10 +312,9 @@ final class FrontService implements Service {
 
   private void followPhase() {
     Upstream upstream = partition.upstream();
-    boolean isActive = !hasEnded && !isReleased();
     boolean forwards =
-        isActive && upstream.getPhase() == Upstream.Phase.SHADOWING && upstream.hasWish();
-    boolean writesBack = isActive && upstream.getPhase() == Upstream.Phase.ADOPTED;
+        !hasEnded && upstream.getPhase() == Upstream.Phase.SHADOWING && upstream.hasWish();
+    boolean writesBack = !hasEnded && Adoptions.watchesKafka(partition.replica().route());
     if (forwarding != null && !forwards) {
       Forwarding ended = forwarding;
       forwarding = null;

@@ -1,5 +1,8 @@
 package dev.baton.core.service;
 
+import dev.baton.core.api.SourceKafka.Deleted;
+import dev.baton.core.api.SourceKafka.End;
+import dev.baton.core.api.SourceKafka.Failed;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.ForwardedIds;
@@ -10,6 +13,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.UpstreamChange;
 import dev.baton.core.state.DataContent;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** One term at the head of a fronted partition, as its parts need it. */
@@ -32,6 +36,29 @@ record FrontedPartition(Fronts node, Replica replica, Leadership term, UpstreamS
 
   Scheduler scheduler() {
     return node.host.scheduler();
+  }
+
+  /**
+   * Says how much of Kafka's log before the offset has outlived its elections, or nothing if Kafka
+   * does not answer. A topic that it has deleted takes no other records in their place.
+   *
+   * @param lastEpoch Kafka's leader epoch of the batch before the offset, or -1
+   */
+  void keptOf(long offset, int lastEpoch, Consumer<OptionalLong> done) {
+    if (lastEpoch < 0) {
+      done.accept(OptionalLong.of(offset));
+      return;
+    }
+    node.endOfEpoch(
+        id(),
+        lastEpoch,
+        measured ->
+            done.accept(
+                switch (measured) {
+                  case End(long end) -> OptionalLong.of(Math.min(offset, end));
+                  case Deleted _ -> OptionalLong.of(offset);
+                  case Failed _ -> OptionalLong.empty();
+                }));
   }
 
   /** The reply comes later, and so never in the middle of the fold. */

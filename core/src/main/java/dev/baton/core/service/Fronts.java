@@ -14,6 +14,7 @@ import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.HeapShare;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -143,6 +144,14 @@ final class Fronts {
 
   void end(PartitionId partition, Consumer<Measured> done) {
     ask(kafka -> kafka.end(partition, done), done);
+  }
+
+  void endOfEpoch(PartitionId partition, int epoch, Consumer<Measured> done) {
+    ask(kafka -> kafka.endOfEpoch(partition, epoch, done), done);
+  }
+
+  boolean logsForwards() {
+    return host.directory().nodeState().getFeatureLevel() >= FeatureLevel.LOGGED_FORWARDS;
   }
 
   /** Only once Kafka has answered. */

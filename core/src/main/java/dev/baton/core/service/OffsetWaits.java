@@ -1,11 +1,14 @@
 package dev.baton.core.service;
 
+import dev.baton.core.api.SourceKafka;
 import dev.baton.core.api.SourceKafka.End;
+import dev.baton.core.api.SourceKafka.Measured;
 import dev.baton.core.port.Scheduler;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /** Waits, for a limited time, until a position in Kafka's log has reached an offset. */
@@ -33,11 +36,14 @@ final class OffsetWaits {
 
   private final FrontedPartition partition;
   private final LongSupplier position;
+  private final IntSupplier lastEpoch;
   private final Set<Wait> waits = new LinkedHashSet<>();
 
-  OffsetWaits(FrontedPartition partition, LongSupplier position) {
+  /** {@code lastEpoch} is Kafka's leader epoch of the batch before the position, or -1. */
+  OffsetWaits(FrontedPartition partition, LongSupplier position, IntSupplier lastEpoch) {
     this.partition = partition;
     this.position = position;
+    this.lastEpoch = lastEpoch;
   }
 
   /** Says whether the position has reached the offset in time. */
@@ -49,28 +55,34 @@ final class OffsetWaits {
     }
   }
 
-  /** The same for the end that Kafka's log has now. */
+  /** The same for the very end of Kafka's log, which a stalled follower hides from readers. */
   void awaitEnd(Consumer<Boolean> done) {
-    awaitEnd(0, done);
+    partition.node().endOfEpoch(partition.id(), SourceKafka.PRESENT_EPOCH, it -> await(it, done));
   }
 
-  /** It also fails if that end lies before the position, as after an unclean election. */
-  void awaitSameEnd(Consumer<Boolean> done) {
-    awaitEnd(position.getAsLong(), done);
+  /** The same for all that Kafka's consumers can have read, and then as {@link #confirmKept}. */
+  void awaitReadable(Consumer<Boolean> done) {
+    partition.node().end(partition.id(), it -> await(it, confirmKept(done)));
   }
 
-  private void awaitEnd(long atLeast, Consumer<Boolean> done) {
-    partition
-        .node()
-        .end(
-            partition.id(),
-            measured -> {
-              if (measured instanceof End end && end.offset() >= atLeast) {
-                await(end.offset(), done);
-              } else {
-                done.accept(false);
-              }
-            });
+  /** Turns a yes into a no if an unclean election has taken records from before the position. */
+  Consumer<Boolean> confirmKept(Consumer<Boolean> done) {
+    return isReached -> {
+      long offset = position.getAsLong();
+      if (isReached) {
+        partition.keptOf(offset, lastEpoch.getAsInt(), it -> done.accept(it.orElse(-1) == offset));
+      } else {
+        done.accept(false);
+      }
+    };
+  }
+
+  void await(Measured measured, Consumer<Boolean> done) {
+    if (measured instanceof End end) {
+      await(end.offset(), done);
+    } else {
+      done.accept(false);
+    }
   }
 
   void onAdvanced() {

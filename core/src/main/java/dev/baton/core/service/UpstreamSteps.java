@@ -20,7 +20,7 @@ import dev.baton.core.proto.UpstreamChange;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Appends the steps of a partition's adoption. An import first waits for room and for its pace. */
+/** Appends the steps of a partition's adoption. Batches first wait for room and for their pace. */
 record UpstreamSteps(
     Host host,
     Replica replica,
@@ -35,7 +35,7 @@ record UpstreamSteps(
         refusalForSize(change.hasProve() ? change.getProve().getTail() : change.getImport());
     if (tooLarge != null) {
       done.accept(tooLarge);
-    } else if (!change.hasImport()) {
+    } else if (!change.hasImport() && !change.getFront().hasForward()) {
       propose(change, done);
     } else if (change.getImport().getIsHistory()) {
       history.add(bytes, spent -> copy(change, done.andThen(_ -> spent.accept(bytes))));
@@ -90,10 +90,7 @@ record UpstreamSteps(
       stamp(stamped.getProveBuilder().getTailBuilder());
     }
     term.propose(
-        Entry.newBuilder()
-            .setUpstream(stamped)
-            .setFeatureLevel(
-                isFronted() ? FeatureLevel.CLIENT_ADOPTION : FeatureLevel.EXACT_IMPORTS),
+        Entry.newBuilder().setUpstream(stamped).setFeatureLevel(levelOf(change)),
         reply -> {
           retention.onAppended();
           done.accept(reply);
@@ -112,7 +109,12 @@ record UpstreamSteps(
     }
   }
 
-  private boolean isFronted() {
-    return replica.route().getUpstream().getFronted();
+  private int levelOf(UpstreamChange change) {
+    if (change.getFront().hasForward() || change.getFront().hasDropForwarded()) {
+      return FeatureLevel.LOGGED_FORWARDS;
+    }
+    return replica.route().getUpstream().getFronted()
+        ? FeatureLevel.CLIENT_ADOPTION
+        : FeatureLevel.EXACT_IMPORTS;
   }
 }

@@ -1,6 +1,8 @@
 package dev.baton.core.service;
 
+import dev.baton.core.api.SourceKafka;
 import dev.baton.core.api.SourceKafka.Batches;
+import dev.baton.core.api.SourceKafka.Deleted;
 import dev.baton.core.api.SourceKafka.End;
 import dev.baton.core.api.SourceKafka.Failed;
 import dev.baton.core.api.SourceKafka.Truncated;
@@ -18,7 +20,7 @@ import java.util.function.Consumer;
 /**
  * Keeps Kafka's log a prefix of a held partition's. {@link BackWriter} sends the batches. This
  * reads Kafka, and only what it finds there counts as written back. Anything else that it finds
- * ends the way back, and it then goes on looking for direct writes.
+ * ends the way back. After that, and after the release, it goes on looking for direct writes.
  */
 final class WriteBack {
   /** Retention and compaction wait for the logged position, and a new leader reads on from it. */
@@ -34,6 +36,10 @@ final class WriteBack {
   private final LastingFailure failure;
   private final BackWriter writer;
   private WrittenBack found;
+
+  /** After a truncation: the batches of Kafka's leader epochs up to this one have been read. */
+  private int checkedEpoch = -1;
+
   private long loggedAtMs;
   private boolean stopped;
 
@@ -48,7 +54,7 @@ final class WriteBack {
     this.node = partition.node();
     this.onRound = onRound;
     found = partition.data().imports().getWrittenBack();
-    waits = new OffsetWaits(partition, () -> found.getOffset());
+    waits = new OffsetWaits(partition, () -> found.getOffset(), () -> found.getLastEpoch());
     failure = new LastingFailure(partition.scheduler());
     writer = new BackWriter(partition, waits, () -> found.getOffset());
     loggedAtMs = node.nowMs();
@@ -99,7 +105,30 @@ final class WriteBack {
 
   /** Says whether all that Kafka has now has been read. */
   void confirm(Consumer<Boolean> done) {
-    waits.awaitSameEnd(done);
+    waits.awaitReadable(done);
+  }
+
+  /** Gives what has kept it from reading Kafka's log to its very end, if anything has. */
+  void readToEnd(Consumer<Optional<String>> done) {
+    node.endOfEpoch(
+        partition.id(),
+        SourceKafka.PRESENT_EPOCH,
+        measured -> {
+          switch (measured) {
+            case Deleted _ -> done.accept(Optional.empty());
+            case Failed(String cause) -> done.accept(Optional.of(cause));
+            case End(long end) ->
+                waits.await(
+                    end,
+                    waits.confirmKept(
+                        isRead -> done.accept(Optional.of(shortOf(end)).filter(_ -> !isRead))));
+          }
+        });
+  }
+
+  private String shortOf(long end) {
+    return "it ends at offset %d, and was read to %d, as when a follower stalls"
+        .formatted(end, found.getOffset());
   }
 
   private void fetch() {
@@ -120,11 +149,7 @@ final class WriteBack {
               failure.onFailed(failed.cause());
               review();
             }
-            case Truncated(long keptTo) ->
-                diverge(
-                    "Kafka has lost records before offset " + found.getOffset(),
-                    keptTo,
-                    this::skipToEnd);
+            case Truncated(long keptTo) -> onTruncated(keptTo);
           }
         });
   }
@@ -135,79 +160,89 @@ final class WriteBack {
     long from = found.getOffset();
     List<KafkaBatch> theirs =
         got.batches().stream().filter(it -> Adoptions.endOf(it) > from).toList();
-    WrittenBack.Builder next = found.toBuilder();
-    if (!theirs.isEmpty()) {
-      next.setOffset(Adoptions.endOf(theirs.getLast()));
-      next.setLastEpoch(theirs.getLast().getLeaderEpoch());
-    } else if (got.logStartOffset() > from) {
-      next.setOffset(got.logStartOffset()).setLastEpoch(-1);
-    }
+    WrittenBack next =
+        theirs.isEmpty() && got.logStartOffset() > from
+            ? found.toBuilder().setOffset(got.logStartOffset()).setLastEpoch(-1).build()
+            : after(theirs);
     Optional<KafkaBatch> direct = theirs.stream().filter(this::isDirect).findFirst();
     Optional<KafkaBatch> stray = theirs.stream().filter(it -> !writer.isInPlace(it)).findFirst();
-    long sameTo =
-        theirs.stream().takeWhile(writer::isInPlace).mapToLong(Adoptions::endOf).max().orElse(from);
+    WrittenBack same = after(theirs.stream().takeWhile(writer::isInPlace).toList());
     DataContent data = partition.data();
     if (direct.isPresent()) {
-      writer.stop();
-      partition.diverge(
+      diverge(
           ("Kafka took a direct write at its offset %d after the cut. Baton lacks it, and the"
                   + " partition cannot go back")
               .formatted(direct.get().getBaseOffset()),
-          sameTo,
-          true,
-          this::review);
+          same,
+          true);
     } else if (partition.upstream().getDiverged()) {
-      found = next.setLastEpoch(-1).build();
-      review();
+      advance(next);
     } else if (stray.isPresent() || next.getOffset() > data.records().nextOffset()) {
-      divergeAt(stray.map(KafkaBatch::getBaseOffset).orElse(from), sameTo);
-    } else if (next.getOffset() < data.startOffset() || data.hasGapAt(next.getOffset())) {
-      diverge(
-          "Baton has lost offsets that Kafka lacks, from " + next.getOffset(),
-          sameTo,
-          this::review);
+      endWayBack(
+          "Kafka has another batch at offset %d, which reached it after the cut"
+              .formatted(stray.map(KafkaBatch::getBaseOffset).orElse(from)),
+          same);
+    } else if (isWrittenBack()
+        && (next.getOffset() < data.startOffset() || data.hasGapAt(next.getOffset()))) {
+      endWayBack("Baton has lost offsets that Kafka lacks, from " + next.getOffset(), same);
     } else {
-      found = next.build();
-      waits.onAdvanced();
-      review();
+      advance(next);
     }
   }
 
-  private void divergeAt(long offset, long sameTo) {
-    diverge(
-        "Kafka has another batch at offset %d, which reached it after the cut".formatted(offset),
-        sameTo,
-        this::review);
+  private WrittenBack after(List<KafkaBatch> read) {
+    return read.isEmpty()
+        ? found
+        : found.toBuilder()
+            .setOffset(Adoptions.endOf(read.getLast()))
+            .setLastEpoch(read.getLast().getLeaderEpoch())
+            .build();
   }
 
-  private void diverge(String cause, long sameTo, Runnable then) {
+  private void advance(WrittenBack next) {
+    found = next;
+    waits.onAdvanced();
+    review();
+  }
+
+  /** A direct write may have taken the place of what Kafka has lost, so that is read again. */
+  private void onTruncated(long keptTo) {
     if (partition.upstream().getDiverged()) {
-      then.run();
+      checkedEpoch = Math.max(checkedEpoch, found.getLastEpoch());
+      advance(found.toBuilder().setOffset(keptTo).setLastEpoch(-1).build());
     } else {
-      writer.stop();
-      partition.diverge(cause + ", so the partition cannot go back", sameTo, false, then);
+      logPosition(found);
+      endWayBack(
+          "Kafka has lost records before offset " + found.getOffset(),
+          found.toBuilder().setOffset(keptTo).build());
     }
   }
 
-  private void skipToEnd() {
-    node.end(
-        partition.id(),
-        measured -> {
-          if (measured instanceof End end) {
-            found = found.toBuilder().setOffset(end.offset()).setLastEpoch(-1).build();
-          } else {
-            failure.onFailed("Kafka's end is not known");
-          }
-          review();
-        });
+  private void endWayBack(String cause, WrittenBack same) {
+    diverge(cause + ", so the partition cannot go back", same, false);
   }
 
-  /** A marker has no user's record. A producer can take its id from Baton to Kafka. */
+  /** The logged position keeps the epoch that shows whether Kafka later loses more. */
+  private void diverge(String fault, WrittenBack same, boolean isDirect) {
+    writer.stop();
+    logPosition(same);
+    partition.diverge(fault, same.getOffset(), isDirect, this::review);
+  }
+
+  private boolean isWrittenBack() {
+    return Adoptions.isWrittenBack(partition.replica().route());
+  }
+
+  /**
+   * A marker has no user's record. A producer can take its id from Baton to Kafka, and looks like a
+   * late forwarded batch unless those are logged, which rules them out.
+   */
   private boolean isDirect(KafkaBatch batch) {
     ForwardedIds ids = partition.ids();
     boolean mayBeOwn =
         writer.isOfThisHold(batch)
-            || ids.isCurrent(batch)
+            || (checkedEpoch >= 0 && batch.getLeaderEpoch() <= checkedEpoch)
+            || (ids.isCurrent(batch) && !node.logsForwards())
             || (ids.isOwn(batch)
                 && new RepeatedBatches(partition.data()).isRepeat(ids.inBaton(batch)));
     return !mayBeOwn && !BatchHeaders.kindOf(batch.getPayload()).isMarker();
@@ -221,14 +256,14 @@ final class WriteBack {
       lapSinceMs = nowMs;
     }
     onRound.run();
-    if (stopped || partition.upstream().getDiverged()) {
+    if (!stopped && nowMs - loggedAtMs >= LOG_EVERY_MS) {
+      logPosition(found);
+    }
+    if (stopped || !isWrittenBack()) {
       goOn();
       return;
     }
     writer.sendNext();
-    if (nowMs - loggedAtMs >= LOG_EVERY_MS) {
-      logPosition();
-    }
     boolean keepsUp = lagMs() < Fronts.LASTING_MS;
     String lag = keepsUp ? "" : "writing back is over 5 s behind";
     partition.note(
@@ -246,10 +281,11 @@ final class WriteBack {
     }
   }
 
-  private void logPosition() {
+  private void logPosition(WrittenBack position) {
     loggedAtMs = node.nowMs();
-    if (found.getOffset() > partition.data().imports().getWrittenBack().getOffset()) {
-      partition.log(FrontChange.newBuilder().setWrittenBack(found), () -> {});
+    if (!partition.upstream().getDiverged()
+        && position.getOffset() > partition.data().imports().getWrittenBack().getOffset()) {
+      partition.log(FrontChange.newBuilder().setWrittenBack(position), () -> {});
     }
   }
 

@@ -1,21 +1,28 @@
 package dev.baton.core.state;
 
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.ForwardedBatch;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Forwarded;
 import dev.baton.core.proto.FrontChange;
 import dev.baton.core.proto.Import;
 import dev.baton.core.proto.ImportState;
+import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.Upstream.Phase;
 import dev.baton.core.proto.WrittenBack;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Folds in one step of a partition that Baton fronts, as a client of Apache Kafka.
  *
  * <pre>
- * SHADOWING --Adopt-->   ADOPTED     direct writers are fenced, and the copy is at Kafka's end
+ * SHADOWING --Adopt-->   ADOPTED     direct writers are fenced, and the copy is at Kafka's end, and
+ *                                  has every batch that was forwarded
  * ADOPTED   --Return-->  SHADOWING   the operator wants it back, and Kafka has all of it
  * SHADOWING --Diverge--> BROKEN      Kafka has lost records that were copied
  * ADOPTED   --Diverge--> ADOPTED     Kafka's log differs from Baton's, so there is no way back
@@ -34,6 +41,11 @@ record FrontFold(Route.Builder route, DataContent data, ImportFold imports) {
       case WRITTEN_BACK -> noteWritten(change.getWrittenBack());
       case RETURN -> giveBack(change.getReturn().getWritten());
       case DIVERGE -> diverge(change.getDiverge());
+      case FORWARD -> forward(change.getForward());
+      case DROP_FORWARDED -> {
+        settle(ForwardedBatch.of(change.getDropForwarded())::equals);
+        yield Replies.OK;
+      }
       case STEP_NOT_SET -> Replies.refused("the entry has no step");
     };
   }
@@ -53,10 +65,35 @@ record FrontFold(Route.Builder route, DataContent data, ImportFold imports) {
     Import.Builder own = fetched.toBuilder();
     own.getBatchesBuilderList().forEach(it -> it.setLeaderEpoch(route.getLeaderEpoch()));
     imports.append(own.build());
+    if (data.imports().getForwardedCount() > 0) {
+      settle(
+          fetched.getBatchesList().stream()
+                  .filter(KafkaBatch::hasProducerId)
+                  .map(ForwardedBatch::of)
+                  .collect(Collectors.toSet())
+              ::contains);
+    }
     if (fetched.getHasDirect()) {
       upstream().clearQuiet();
     }
     return Replies.OK;
+  }
+
+  private Reply forward(Forwarded batch) {
+    if (!isIn(Phase.SHADOWING)) {
+      return OVERTAKEN;
+    }
+    settle(ForwardedBatch.of(batch)::equals);
+    data.setImports(data.imports().toBuilder().addForwarded(batch).build());
+    return Replies.OK;
+  }
+
+  private void settle(Predicate<ForwardedBatch> isSettled) {
+    List<Forwarded> left =
+        data.imports().getForwardedList().stream()
+            .filter(it -> !isSettled.test(ForwardedBatch.of(it)))
+            .toList();
+    data.setImports(data.imports().toBuilder().clearForwarded().addAllForwarded(left).build());
   }
 
   private Reply note(FrontChange.Note note) {
@@ -74,6 +111,7 @@ record FrontFold(Route.Builder route, DataContent data, ImportFold imports) {
   private Reply adopt(FrontChange.Adopt adopt) {
     if (!Adoptions.mayCut(upstream(), data.imports())
         || data.hasOpenTransactions()
+        || data.imports().getForwardedCount() > 0
         || adopt.getOffset() != data.copiedTo()) {
       return OVERTAKEN;
     }

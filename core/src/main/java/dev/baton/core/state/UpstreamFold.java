@@ -273,6 +273,7 @@ final class UpstreamFold {
     }
     beginEpoch(epoch);
     imports.abortTransactions(epoch, order.getAtMs());
+    data.setImports(data.imports().toBuilder().clearForwarded().build());
     route.clearUpstream();
     return Replies.OK;
   }

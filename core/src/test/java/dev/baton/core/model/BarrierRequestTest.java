@@ -28,6 +28,7 @@ class BarrierRequestTest {
           Map.entry(new BarrierRequest.DescribeQuorum(), "with_quorum: true"),
           Map.entry(new BarrierRequest.AwaitTrimTurn(9), "before_trim_to: 9"),
           Map.entry(new BarrierRequest.CompareWithKafka(), "compares_with_kafka: true"),
+          Map.entry(new BarrierRequest.ReadKafkaToEnd(), "reads_kafka_to_end: true"),
           Map.entry(
               new BarrierRequest.PromiseCommit(Commit.newBuilder().setGroup("g").build()),
               "pending_commit { group: 'g' }"),

@@ -2,10 +2,9 @@ package dev.baton.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Adoptions;
-import dev.baton.core.model.Digests;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
@@ -18,20 +17,13 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Scheduled;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Transaction;
-import dev.baton.core.proto.Trim;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.Upstream.Phase;
 import dev.baton.core.proto.UpstreamChange;
-import dev.baton.sim.adoption.Adoption;
-import dev.baton.sim.adoption.KafkaLog;
 import dev.baton.sim.adoption.KafkaLog.Origin;
 import dev.baton.sim.adoption.ModelKafka;
-import dev.baton.sim.adoption.ModelKafka.Parcel;
-import dev.baton.sim.adoption.Tag;
 import dev.baton.sim.adoption.Writer;
-import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
-import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.ArrayList;
@@ -40,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,7 +41,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A realm that adopts a model of Kafka as a client. See journal/adopting-as-a-client.md. */
-class FrontStoriesTest extends Stories {
+class FrontStoriesTest extends FrontStories {
   /** The moments of an adoption after which a leader is killed. */
   enum Step {
     FORWARDED,
@@ -70,12 +61,8 @@ class FrontStoriesTest extends Stories {
     BOTH
   }
 
-  private static final long PRODUCER = Adoptions.FIRST_PRODUCER_ID + 12_345;
-
-  private final List<Parcel> delayed = new ArrayList<>();
-  private Adoption stage;
-  private ModelKafka kafka;
-  private KafkaLog log;
+  /** Until a realm's level is raised, a forwarded batch can reach Kafka after the cut. */
+  private static final int UNLOGGED_FORWARDS = FeatureLevel.LOGGED_FORWARDS - 1;
 
   @Test
   void writersNoticeNeitherCutsNorReturnsNorHandoffs() {
@@ -162,7 +149,7 @@ class FrontStoriesTest extends Stories {
 
   @Test
   void aForwardedBatchThatIsDelayedPastTheCutAppearsOnceAndEndsTheWayBack() {
-    front(Map.of());
+    front(Map.of(), UNLOGGED_FORWARDS);
     kafka.setTimeout(60_000);
     delay(it -> delayed.isEmpty());
     Machine old = leader();
@@ -507,7 +494,7 @@ class FrontStoriesTest extends Stories {
 
   @Test
   void aForwardedBatchThatIsDelayedPastACutAndAReturnAppearsOnce() {
-    front(Map.of());
+    front(Map.of(), UNLOGGED_FORWARDS);
     delay(it -> delayed.isEmpty());
     Writer writer = stage.idempotentWriter(partition).through(leader());
     writer.write();
@@ -532,7 +519,7 @@ class FrontStoriesTest extends Stories {
 
   @Test
   void aLateCopyThatComesJustBeforeItsRetryAfterAReturnAppearsOnce() {
-    front(Map.of());
+    front(Map.of(), UNLOGGED_FORWARDS);
     kafka.setTimeout(60_000);
     delay(it -> it.origin() == Origin.FORWARDED);
     Writer writer = stage.idempotentWriter(partition).through(leader());
@@ -699,7 +686,7 @@ class FrontStoriesTest extends Stories {
     scenario.runFor(3_000);
 
     assertThat(stage.bounds(partition).getOffset()).isEqualTo(log.committed().getLast().offset());
-    assertThat(compare()).isEqualTo(Replies.OK);
+    assertThat(compare()).matches(Replies::isOk).matches(it -> !it.hasSameTo());
   }
 
   @Test
@@ -749,69 +736,12 @@ class FrontStoriesTest extends Stories {
         .contains("adoption: ADOPT in a storm", "adoption: RETURN in a storm", "kafka: duplicates");
   }
 
-  /** Kafka has three batches, which Baton has copied. */
-  private void front(Map<String, String> configs) {
-    long seed = Long.getLong("baton.story.seed", 1);
-    scenario = Scenario.unbooted(seed, Layout.roomy(4, 0));
-    stage = new Adoption(scenario, new Dice(seed), 1, configs);
-    realm = scenario.realm();
-    wires = realm.wires();
-    kafka = stage.kafka();
-    partition = stage.partitions().getFirst();
-    log = kafka.log(partition);
-    for (int i = 0; i < 3; i++) {
-      stage.writeDirectly(partition, _ -> {});
-    }
-    scenario.runFor(100);
-    stage.front(partition);
-  }
-
-  private void cut() {
-    stage.cut(partition);
-  }
-
-  private void giveBack() {
-    stage.front(partition);
-  }
-
-  private void release() {
-    stage.release(partition);
-  }
-
-  private Upstream upstream() {
-    return stage.upstream(partition);
-  }
-
-  private List<Writer> steadyWriters() {
-    return Stream.of(
-            stage.idempotentWriter(partition),
-            stage.idempotentWriter(partition),
-            stage.plainWriter(partition),
-            stage.plainWriter(partition))
-        .map(it -> it.writeEvery(50))
-        .toList();
-  }
-
   private void writeWhileKafkaIsDown() {
     log.failOver(15_000);
     Writer writer = stage.idempotentWriter(partition).writeEvery(50);
     scenario.runFor(14_000);
     writer.stop();
     stage.drain();
-  }
-
-  /** To a node that has no seat. */
-  private void handOver() {
-    long leg = route().getLeg().getNumber();
-    var nodes = new ArrayList<>(Routes.nodes(route().getLeg()));
-    nodes.set(0, realm.allBut(members()).getFirst().id());
-    stage.sendPlan(partition, nodes);
-    scenario.runUntil(
-        "the handoff", () -> route().getLeg().getNumber() > leg && !route().getUnreleased());
-  }
-
-  private void delay(Predicate<Parcel> which) {
-    kafka.intercept(it -> which.test(it) && delayed.add(it));
   }
 
   private BooleanSupplier watchFor(Step step) {
@@ -826,38 +756,6 @@ class FrontStoriesTest extends Stories {
       case RETURNED ->
           () -> upstream().getPhase() == Phase.SHADOWING && upstream().getAdoptedEpoch() > 0;
     };
-  }
-
-  private static Records batch(int sequence) {
-    ByteString payload = new Tag(0, sequence, 1).payload(PRODUCER, 0, sequence);
-    return Records.newBuilder()
-        .setProducerId(PRODUCER)
-        .setFirstSequence(sequence)
-        .setCount(1)
-        .setPayload(payload)
-        .setChecksum(Digests.checksum(payload))
-        .build();
-  }
-
-  private Reply send(int sequence) {
-    return send(batch(sequence));
-  }
-
-  private Reply send(Records batch) {
-    return stage.call(partition, Requests.write(Entry.newBuilder().setRecords(batch)));
-  }
-
-  private Reply compare() {
-    var answers = new ArrayList<Reply>();
-    Incarnation server = leader().process();
-    server.run(() -> server.broker().call(partition, Requests.COMPARE_WITH_KAFKA, answers::add));
-    scenario.runUntil("an answer", () -> !answers.isEmpty());
-    return answers.getFirst();
-  }
-
-  private Reply deleteBefore(long offset) {
-    var trim = Trim.newBuilder().setBeforeOffset(offset);
-    return stage.call(partition, Requests.write(Entry.newBuilder().setTrim(trim)));
   }
 
   private Status readAt(long offset) {

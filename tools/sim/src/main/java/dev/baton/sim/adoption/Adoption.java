@@ -7,6 +7,7 @@ import dev.baton.core.api.Broker.Reading;
 import dev.baton.core.api.SourceKafka.Appended;
 import dev.baton.core.api.SourceKafka.Failed;
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -220,12 +221,14 @@ public final class Adoption {
                 () -> {
                   Reply bounds = bounds(partition);
                   promises.checkBaton(read(partition, bounds), bounds.getStartOffset());
-                  return !Adoptions.isUnreleased(scenario.route(partition))
+                  return !scenario.route(partition).hasUpstream()
                       ? null
                       : promises.whyKafkaDiffers(
                           kafka.log(partition).committed(),
                           upstream(partition),
-                          bounds.getOffset());
+                          bounds.getOffset(),
+                          realm.serving().getFirst().status().featureLevel()
+                              >= FeatureLevel.LOGGED_FORWARDS);
                 }));
   }
 

@@ -71,6 +71,7 @@ public final class AdoptionRun implements Witness {
     startWriters();
     stage.partitions().forEach(stage::release);
     scenario.runFor(dice.spread(1, 500));
+    stage.partitions().forEach(it -> stage.writeDirectly(it, _ -> {}));
     stage.check();
   }
 
@@ -104,6 +105,7 @@ public final class AdoptionRun implements Witness {
     every(dice.spread(700, 20_000), this::handOver);
     every(dice.spread(1_500, 30_000), this::failOver);
     every(dice.spread(1_500, 30_000), _ -> changeWeather());
+    every(10_000, this::stallFollower);
     every(directGapMs, partition -> stage.writeDirectly(partition, _ -> {}));
     int durationMs = dice.between(8_000, 25_000);
     if (dice.chance(0.2)) {
@@ -169,6 +171,12 @@ public final class AdoptionRun implements Witness {
 
   private void failOver(PartitionId partition) {
     stage.kafka().log(partition).failOver(dice.spread(1, 4_000));
+  }
+
+  private void stallFollower(PartitionId partition) {
+    KafkaLog log = stage.kafka().log(partition);
+    log.stallFollower(true);
+    realm.timeline().afterMs(dice.spread(10, 5_000), () -> log.stallFollower(false));
   }
 
   private void changeWeather() {

@@ -1,12 +1,14 @@
 package dev.baton.sim.adoption;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.api.SourceKafka;
 import dev.baton.core.api.SourceKafka.Appended;
 import dev.baton.core.api.SourceKafka.Batches;
 import dev.baton.core.api.SourceKafka.End;
 import dev.baton.core.api.SourceKafka.Failed;
 import dev.baton.core.api.SourceKafka.Fetched;
 import dev.baton.core.api.SourceKafka.Measured;
+import dev.baton.core.api.SourceKafka.OutOfSequence;
 import dev.baton.core.api.SourceKafka.Rejected;
 import dev.baton.core.api.SourceKafka.Stored;
 import dev.baton.core.api.SourceKafka.Truncated;
@@ -84,6 +86,8 @@ public final class KafkaLog {
   private int epoch = 7;
   private long downUntilMs;
   private boolean isFenced;
+  private boolean refusesSequences;
+  private boolean isFollowerStalled;
 
   KafkaLog(Realm realm, Dice dice) {
     this.realm = realm;
@@ -104,6 +108,17 @@ public final class KafkaLog {
 
   public void reject(Predicate<Tag> unfit) {
     rejects = unfit;
+  }
+
+  /** As if it knew other batches of every producer than its log shows. */
+  public void refuseSequences(boolean refuses) {
+    refusesSequences = refuses;
+  }
+
+  /** The high watermark stands still meanwhile. */
+  public void stallFollower(boolean stalls) {
+    isFollowerStalled = stalls;
+    replicateLater(0);
   }
 
   public void limitBatches(int bytes) {
@@ -156,8 +171,8 @@ public final class KafkaLog {
     } else if (original.isPresent()) {
       realm.trace().count("kafka: duplicates");
       answerOnceCommitted(original.get(), done);
-    } else if (!last.isEmpty() && !follows(sent, last.getLast())) {
-      done.accept(new Failed("OUT_OF_ORDER_SEQUENCE_NUMBER or INVALID_PRODUCER_EPOCH"));
+    } else if (refusesSequences || (!last.isEmpty() && !follows(sent, last.getLast()))) {
+      done.accept(new OutOfSequence("OUT_OF_ORDER_SEQUENCE_NUMBER or INVALID_PRODUCER_EPOCH"));
     } else {
       var batch =
           new Stamped(logEnd(), count, epoch, realm.wallClockMs(), payload, origin, returns);
@@ -202,6 +217,21 @@ public final class KafkaLog {
     return isDown() || lags ? NO_LEADER : new End(highWatermark);
   }
 
+  Measured endOfEpoch(int asked) {
+    if (isDown()) {
+      return NO_LEADER;
+    }
+    return new End(asked == SourceKafka.PRESENT_EPOCH || asked == epoch ? logEnd() : keptOf(asked));
+  }
+
+  private long keptOf(int lastEpoch) {
+    return log.stream()
+        .filter(it -> it.epoch() == lastEpoch)
+        .mapToLong(Stamped::end)
+        .max()
+        .orElse(0);
+  }
+
   private Fetched read(long offset, int lastEpoch) {
     if (isDown()) {
       return NO_LEADER;
@@ -210,12 +240,7 @@ public final class KafkaLog {
         lastEpoch >= 0
             && log.stream().anyMatch(it -> it.epoch() > lastEpoch && it.offset() < offset);
     if (offset > logEnd() || hasDiverged) {
-      return new Truncated(
-          log.stream()
-              .filter(it -> it.epoch() == lastEpoch)
-              .mapToLong(Stamped::end)
-              .max()
-              .orElse(0));
+      return new Truncated(keptOf(lastEpoch));
     }
     List<KafkaBatch> batches =
         log.stream()
@@ -281,7 +306,7 @@ public final class KafkaLog {
         .afterMicros(
             afterMicros + dice.between(replicationMicros / 2, replicationMicros),
             () -> {
-              if (epoch == inEpoch && end > highWatermark) {
+              if (epoch == inEpoch && end > highWatermark && !isFollowerStalled) {
                 highWatermark = end;
                 List<Waiter> passed = waiters.stream().filter(it -> it.end() <= end).toList();
                 waiters.removeAll(passed);

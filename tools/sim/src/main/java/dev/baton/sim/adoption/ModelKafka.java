@@ -175,6 +175,12 @@ public final class ModelKafka implements Witness {
     }
 
     @Override
+    public void endOfEpoch(PartitionId partition, int epoch, Consumer<Measured> done) {
+      ModelKafka.this.<Measured>call(
+          answer -> answer.accept(log(partition).endOfEpoch(epoch)), onLoop(done), TIMED_OUT);
+    }
+
+    @Override
     public void compare(PartitionId partition, BooleanSupplier isWanted, Consumer<Compared> done) {
       throw new Violation("NoNeedlessComparison", "this Kafka has no cleaner, and leaves no gap");
     }

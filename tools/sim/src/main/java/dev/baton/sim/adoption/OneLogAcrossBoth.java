@@ -82,13 +82,17 @@ final class OneLogAcrossBoth {
   }
 
   /** Why Kafka's log is not yet what the route says, or null. */
-  @Nullable String whyKafkaDiffers(List<KafkaLog.Stamped> kafka, Upstream upstream, long batonEnd) {
+  @Nullable String whyKafkaDiffers(
+      List<KafkaLog.Stamped> kafka, Upstream upstream, long batonEnd, boolean logsForwards) {
     List<KafkaLog.Stamped> strays =
         kafka.stream()
             .filter(it -> upstream.getPhase() == Upstream.Phase.ADOPTED)
             .filter(it -> it.offset() >= upstream.getAdoptedOffset())
             .filter(it -> it.origin() != KafkaLog.Origin.WRITTEN_BACK)
             .toList();
+    require(
+        !logsForwards || strays.stream().allMatch(it -> it.origin() == KafkaLog.Origin.DIRECT),
+        () -> "a forwarded batch has reached Kafka after the cut: " + strays);
     boolean hasDirect = strays.stream().anyMatch(it -> it.origin() == KafkaLog.Origin.DIRECT);
     require(
         !upstream.getDiverged() || !strays.isEmpty(),
@@ -116,7 +120,7 @@ final class OneLogAcrossBoth {
         return "Baton lacks %s of offset %d".formatted(batch.tag(), batch.offset());
       }
     }
-    return upstream.getDiverged() || kafkaEnd == batonEnd
+    return upstream.getDiverged() || upstream.getWish().getReleased() || kafkaEnd == batonEnd
         ? null
         : "Baton ends at %d, and Kafka at %d".formatted(batonEnd, kafkaEnd);
   }
