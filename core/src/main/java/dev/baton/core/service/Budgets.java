@@ -14,12 +14,13 @@ record Budgets(
     LookupBudget lookups) {
   static Budgets of(Host host, Replicas replicas, ProducerLimits producerLimits) {
     var sizes = new StateSizes(host, replicas);
+    var room = new StateRoom(host, sizes);
     return new Budgets(
         new WriteBudget(host, host.memory().limit(HeapShare.UNCOMMITTED_WRITES)),
         new WriteBudget(host, host.memory().limit(HeapShare.DELIVERIES)),
-        new ScheduleBudget(host, sizes),
-        new ProducerBudget(host, sizes, producerLimits),
-        new GroupBudget(host, sizes),
+        new ScheduleBudget(host, sizes, room),
+        new ProducerBudget(host, sizes, room, producerLimits),
+        new GroupBudget(host, sizes, room),
         new LookupBudget(host.memory().limit(HeapShare.CONSUMER_STARTS)));
   }
 }

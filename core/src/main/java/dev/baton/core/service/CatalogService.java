@@ -106,6 +106,11 @@ final class CatalogService implements Service {
       done.accept(
           Replies.refused(
               "the nodes' heaps have room for %d partitions at most".formatted(maxPartitions)));
+    } else if (newPartitions(change) > 0 && nodeWithFullState() != 0) {
+      done.accept(
+          Replies.refused(
+              "the heap of node %d has no room for more partitions"
+                  .formatted(nodeWithFullState())));
     } else {
       List<Integer> subjects = catalog.recent().altered(change);
       Request amended =
@@ -138,6 +143,20 @@ final class CatalogService implements Service {
       }
     }
     return least;
+  }
+
+  /** Or zero. Every node holds every route. */
+  private int nodeWithFullState() {
+    if (host.directory().nodeState().getStateIsFull()) {
+      return host.node();
+    }
+    for (NodeInfo node : host.directory().nodes()) {
+      NodeState state = host.directory().nodeState(node.getId());
+      if (state != null && state.getStateIsFull() && state.getStage() != NodeState.Stage.RETIRED) {
+        return node.getId();
+      }
+    }
+    return 0;
   }
 
   /** First legs are chosen by the node that was asked, and a whole decommission can pass them. */

@@ -21,9 +21,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the heap that groups take in all of a node's replicas together: committed offsets get an
- * eighth of it, groups in shards a sixteenth, transactional ids there another, and the coordinators
- * of those that it leads an eighth.
+ * Bounds the heap that groups take in all of a node's replicas together: committed offsets, groups
+ * and transactional ids in shards, and the coordinators of those that it leads.
  *
  * <p>Past a limit, each replica is held to an equal {@linkplain Shares share}, so one crowded topic
  * shuts no other out. Past one and a half times the limit, nothing grows. Shares take a second or
@@ -39,6 +38,7 @@ public final class GroupBudget {
 
   private final Host host;
   private final StateSizes sizes;
+  private final StateRoom room;
   private final long commitLimit;
   private final long shardLimit;
   private final long idLimit;
@@ -52,15 +52,17 @@ public final class GroupBudget {
 
   private long grownBytes;
 
-  GroupBudget(Host host, StateSizes sizes) {
+  GroupBudget(Host host, StateSizes sizes, StateRoom room) {
     this.host = host;
     this.sizes = sizes;
+    this.room = room;
     commitLimit = host.memory().limit(HeapShare.COMMITTED_OFFSETS);
     shardLimit = host.memory().limit(HeapShare.LOGGED_GROUPS);
     idLimit = host.memory().limit(HeapShare.LOGGED_TRANSACTIONAL_IDS);
     coordinatorLimit = host.memory().limit(HeapShare.COORDINATED_GROUPS);
     loadLimit = host.memory().limit(HeapShare.LOADED_GROUPS);
-    rows = new TransactionRowBudget(host.memory());
+    rows = new TransactionRowBudget(host.memory(), room);
+    room.countCoordinators(() -> coordinatorBytes() + rows.bytes());
     sizes.onRecount(this::onRecount);
   }
 
@@ -148,9 +150,12 @@ public final class GroupBudget {
     long share =
         Math.min(shardLimit / 4, Shares.least(host, shard.route(), NodeState::getShardShare));
     // Coordinators can grow by far more than was sent to them, so their count cannot wait.
-    long bytes = coordinators.keySet().stream().mapToLong(GroupShard.Coordinator::heapBytes).sum();
-    long own = share(bytes, coordinatorLimit, coordinators.size());
+    long own = share(coordinatorBytes(), coordinatorLimit, coordinators.size());
     return own == 0 ? share : Math.min(share, own);
+  }
+
+  private long coordinatorBytes() {
+    return coordinators.keySet().stream().mapToLong(GroupShard.Coordinator::heapBytes).sum();
   }
 
   TransactionRowBudget rows() {
@@ -189,7 +194,8 @@ public final class GroupBudget {
     }
   }
 
-  private static long share(long bytes, long limit, long replicas) {
+  private long share(long bytes, long ownLimit, long replicas) {
+    long limit = room.allowed(ownLimit);
     if (bytes < limit) {
       return 0;
     }
@@ -201,7 +207,7 @@ public final class GroupBudget {
       host.observer()
           .warn(
               "%s fill their %d MiB of this node's heap, so new ones are refused where there are most: delete unused groups, or give the node a larger heap"
-                  .formatted(what, limit >> 20));
+                  .formatted(what, room.allowed(limit) >> 20));
     }
   }
 }

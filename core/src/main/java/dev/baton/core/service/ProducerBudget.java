@@ -18,6 +18,7 @@ import java.util.Set;
 final class ProducerBudget {
   private final Host host;
   private final StateSizes sizes;
+  private final StateRoom room;
   private final ProducerLimits limits;
   private final OutOfOrderBatches.Room gaps;
   private final TransactionBudget transactions;
@@ -26,12 +27,13 @@ final class ProducerBudget {
   /** Whether any leader here may have been given a share. Until then none needs a review. */
   private boolean isAnyNodeShort;
 
-  ProducerBudget(Host host, StateSizes sizes, ProducerLimits limits) {
+  ProducerBudget(Host host, StateSizes sizes, StateRoom room, ProducerLimits limits) {
     this.host = host;
     this.sizes = sizes;
+    this.room = room;
     this.limits = limits;
     gaps = new OutOfOrderBatches.Room(host.stripes(), host.memory());
-    transactions = new TransactionBudget(host, sizes);
+    transactions = new TransactionBudget(host, sizes, room);
     sizes.onRecount(this::onRecount);
   }
 
@@ -65,10 +67,8 @@ final class ProducerBudget {
   private void onRecount() {
     long producers = sizes.total(Size.PRODUCERS);
     long tables = sizes.total(Size.DATA_PARTITIONS);
-    int share =
-        producers < limits.perNode()
-            ? 0
-            : Math.clamp(limits.perNode() / tables, 1, limits.perPartition());
+    long allowed = room.allowed(limits.perNode());
+    int share = producers < allowed ? 0 : Math.clamp(allowed / tables, 1, limits.perPartition());
     NodeState nodeState = host.directory().nodeState();
     if (share != nodeState.getProducerShare()) {
       host.directory().setNodeState(nodeState.toBuilder().setProducerShare(share));
@@ -76,7 +76,7 @@ final class ProducerBudget {
         host.observer()
             .warn(
                 "this node's heap has room for %d idempotent producers, so a partition with %d takes no new ones until others have been idle for an hour"
-                    .formatted(limits.perNode(), share));
+                    .formatted(allowed, share));
       }
     }
     boolean wasAnyNodeShort = isAnyNodeShort;

@@ -12,12 +12,14 @@ import dev.baton.core.state.Schedule;
 final class ScheduleBudget {
   private final Host host;
   private final StateSizes sizes;
+  private final StateRoom room;
   private final long limitBytes;
   private long nodeBytes;
 
-  ScheduleBudget(Host host, StateSizes sizes) {
+  ScheduleBudget(Host host, StateSizes sizes, StateRoom room) {
     this.host = host;
     this.sizes = sizes;
+    this.room = room;
     limitBytes = host.memory().limit(HeapShare.SCHEDULE_INDEX);
     sizes.onRecount(this::onRecount);
   }
@@ -26,7 +28,8 @@ final class ScheduleBudget {
   boolean admits(Replica replica, Records batch) {
     long share =
         Math.min(limitBytes / 2, Shares.least(host, replica.route(), NodeState::getScheduleShare));
-    if (nodeBytes >= limitBytes || replica.state().data().schedule().indexBytes() + 1 >= share) {
+    if (nodeBytes >= room.allowed(limitBytes)
+        || replica.state().data().schedule().indexBytes() + 1 >= share) {
       return false;
     }
     nodeBytes += Schedule.indexBytesOf(batch);
@@ -36,8 +39,9 @@ final class ScheduleBudget {
   private void onRecount() {
     nodeBytes = sizes.total(Size.SCHEDULE_BYTES);
     long led = sizes.total(Size.SCHEDULED_MESSAGES);
+    long allowed = room.allowed(limitBytes);
     // Past half of its room a node tells its leaders, as they may have larger heaps.
-    long share = nodeBytes < limitBytes / 2 ? 0 : nodeBytes < limitBytes ? limitBytes / 2 : 1;
+    long share = nodeBytes < allowed / 2 ? 0 : nodeBytes < allowed ? allowed / 2 : 1;
     NodeState own = host.directory().nodeState();
     if (led != own.getScheduled() || share != own.getScheduleShare()) {
       host.directory().setNodeState(own.toBuilder().setScheduled(led).setScheduleShare(share));

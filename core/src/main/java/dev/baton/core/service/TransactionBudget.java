@@ -18,12 +18,14 @@ import dev.baton.core.state.TransactionTable;
 final class TransactionBudget {
   private final Host host;
   private final StateSizes sizes;
+  private final StateRoom room;
   private final long limitBytes;
   private long uncountedBytes;
 
-  TransactionBudget(Host host, StateSizes sizes) {
+  TransactionBudget(Host host, StateSizes sizes, StateRoom room) {
     this.host = host;
     this.sizes = sizes;
+    this.room = room;
     limitBytes = host.memory().limit(HeapShare.TRANSACTION_TABLES);
     sizes.onRecount(this::onRecount);
   }
@@ -60,6 +62,7 @@ final class TransactionBudget {
   }
 
   private long shareIfOver(long bytes) {
-    return bytes <= limitBytes ? 0 : Math.max(1, limitBytes / sizes.total(Size.TRANSACTION_TABLES));
+    long allowed = room.allowed(limitBytes);
+    return bytes <= allowed ? 0 : Math.max(1, allowed / sizes.total(Size.TRANSACTION_TABLES));
   }
 }

@@ -13,9 +13,11 @@ import java.util.Map;
  */
 final class TransactionRowBudget {
   private final MemoryPlan memory;
+  private final StateRoom room;
   private final Map<TransactionRows, Long> nodeBytes = new EnumMap<>(TransactionRows.class);
 
-  TransactionRowBudget(MemoryPlan memory) {
+  TransactionRowBudget(MemoryPlan memory, StateRoom room) {
+    this.room = room;
     this.memory = memory;
   }
 
@@ -53,10 +55,11 @@ final class TransactionRowBudget {
 
     /** At the node's limit, a shard that has less than an equal share still grows. */
     private boolean isWithin(TransactionRows kind, HeapShare share, int shardsThatFillIt) {
-      long nodeLimit = memory.limit(share);
+      long shardLimit = memory.limit(share) / shardsThatFillIt;
+      long nodeLimit = room.allowed(memory.limit(share));
       boolean isNodeFull = nodeBytes.getOrDefault(kind, 0L) >= nodeLimit;
       return ownBytes.getOrDefault(kind, 0L)
-          < (isNodeFull ? nodeLimit / PartitionId.GROUP_SHARDS : nodeLimit / shardsThatFillIt);
+          < (isNodeFull ? nodeLimit / PartitionId.GROUP_SHARDS : shardLimit);
     }
 
     void close() {

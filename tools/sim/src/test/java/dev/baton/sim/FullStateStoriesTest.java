@@ -1,0 +1,94 @@
+package dev.baton.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Token;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Kinds of state that are each within their limit, and together fill half of a node's heap. */
+class FullStateStoriesTest extends Stories {
+  /** Offsets have 8 MiB of it, and 2 MiB, or about 500 of those here, on one partition. */
+  private static final long HEAP_BYTES = 64 << 20;
+
+  private static final int PARTITIONS = 4;
+
+  private long commits;
+
+  @Test
+  void theKindThatFillsAFollowerStopsGrowingUntilThereIsRoomAgain() {
+    start(Layout.roomy(3, 0), PARTITIONS);
+    Machine small = scenario.followers(PartitionId.CATALOG).getFirst();
+    realm.limitHeap(HEAP_BYTES);
+    restart(small);
+    assertThat(create("wide", 6_500)).matches(Replies::isOk);
+    scenario.runFor(20_000);
+    List<PartitionId> partitions = scenario.clients().partitions().subList(0, PARTITIONS);
+
+    int stored = 0;
+    for (PartitionId each : partitions) {
+      partition = each;
+      for (int group = 0; group < 450 && Replies.isOk(commit("group" + group)); group++) {
+        stored++;
+      }
+    }
+
+    assertThat(stored).as("those that fit in 4.5 MiB").isBetween(1_000, 1_350);
+    assertThat(commit("new").getReason()).contains("no room for more committed offsets");
+    assertThat(create("narrow", 1).getReason()).contains("node " + small.id() + " has no room");
+    partition = partitions.getFirst();
+    restart(small);
+    assertThat(commit("group0")).as("a known group").matches(Replies::isOk);
+    scenario.write(partition, 1);
+
+    Incarnation node = leader().process();
+    var wide = node.broker().catalog().topic("wide");
+    assertThat(ask(node, done -> node.broker().topics().delete(wide, done))).matches(Replies::isOk);
+    scenario.runFor(20_000);
+
+    assertThat(commit("new")).matches(Replies::isOk);
+    assertThat(create("narrow", 1)).matches(Replies::isOk);
+  }
+
+  private void restart(Machine machine) {
+    machine.kill();
+    machine.start();
+    scenario.runFor(5_000);
+  }
+
+  private Reply create(String name, int partitions) {
+    Incarnation node = leader().process();
+    return ask(node, done -> node.broker().topics().create(name, partitions, 3, Map.of(), done));
+  }
+
+  private Reply ask(Incarnation node, Consumer<Consumer<Reply>> request) {
+    var replies = new ArrayList<Reply>();
+    node.run(() -> request.accept(replies::add));
+    scenario.runUntil("an answer", () -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+
+  /** Slowly enough for the limit on growth. */
+  private Reply commit(String group) {
+    scenario.runFor(10);
+    var commit =
+        Commit.newBuilder()
+            .setGroup(group)
+            .setToken(Token.newBuilder().setShardEpoch(1).setCounter(++commits))
+            .setOffset(1)
+            .setMetadata("m".repeat(4_000));
+    return callLeader(Requests.write(Entry.newBuilder().setCommit(commit)));
+  }
+}
