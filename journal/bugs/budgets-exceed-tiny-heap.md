@@ -12,13 +12,13 @@ which there can be 1,024, and each client loop's `BatchChecker` kept its last ba
 then passed once, with at most 210 MiB in use after a full collection.
 
 128 MiB still died. So under 256 MiB the port's rooms for requests, partitions, reads and fetch sessions now shrink faster
-than the heap, to half of their parts at 128 MiB (`Limits.roomIn`). The same load then passed there, in one run. At 64 MiB
+than the heap, to half of their parts at 128 MiB (`HeapShare`). The same load then passed there, in one run. At 64 MiB
 it passed with two nodes a cluster for 10 s, and killed nodes with three for 40 s.
 
 **Rejected.** Refusing to start under 256 MiB. The last release takes 64 MiB, so that would stop nodes in mid-upgrade.
 
 **Cost.** Requests take turns sooner on such heaps.
 
-**Tests.** `AppendMessageTest`, `LimitsTest`, and `HeavyLoadIT` with the settings above, which CI does not run.
+**Tests.** `AppendMessageTest`, `MemoryPlanTest`, and `HeavyLoadIT` with the settings above, which CI does not run.
 `HeavyLoadIT.norDoesOneWithTheSmallestHeap` is expected to fail, and needs `-Dheap.smallest=true`: it loads the machine fully for up to two minutes. Only a node's `OutOfMemoryError` is expected.
 That depends on timing, so repeat a run that survives before you take the mark off.
