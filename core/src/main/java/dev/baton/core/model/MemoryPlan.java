@@ -52,11 +52,10 @@ public final class MemoryPlan {
     return limit / 8;
   }
 
-  /** The most that state grows to: kinds that took none of its room may still have their part. */
+  /** The most that state grows to, as kinds with less than their part may still reach it. */
   long mostStateBytes() {
-    long others =
-        bytes(HeapShare.Kind.STATE) - bytes(HeapShare.PARTITIONS) - bytes(HeapShare.CATALOG);
-    return stateBytes() + whileStateIsFull(others);
+    long limits = bytes(HeapShare.Kind.STATE) - bytes(HeapShare.CATALOG);
+    return stateBytes() + whileStateIsFull(limits - stateBytes());
   }
 
   /** What load has at least. G1 keeps a tenth of the heap free. */

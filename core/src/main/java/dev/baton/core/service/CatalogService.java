@@ -8,6 +8,7 @@ import dev.baton.core.model.BarrierRequest;
 import dev.baton.core.model.BarrierRequest.DescribeQuorum;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.HeapShare;
+import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
@@ -84,6 +85,7 @@ final class CatalogService implements Service {
     long heapBytes = leastHeapBytes();
     long maxBytes = HeapShare.CATALOG.limitOn(heapBytes);
     long maxPartitions = HeapShare.PARTITIONS.limitOn(heapBytes);
+    long partitions = catalog.topics().partitions() + proposedPartitions + newPartitions(change);
     if (first != null) {
       done.accept(first.toBuilder().setIndex(replica.state().index()).build());
     } else if (change.hasSeenVersion() && isOvertaken(catalog.recent(), change, effect)) {
@@ -100,13 +102,13 @@ final class CatalogService implements Service {
           Replies.refused(
               "the realm's topics, users and ACLs may take %d MiB at most"
                   .formatted(maxBytes >> 20)));
-    } else if (newPartitions(change) > 0
-        && catalog.topics().partitions() + proposedPartitions + newPartitions(change)
-            > maxPartitions) {
+    } else if (newPartitions(change) > 0 && partitions > maxPartitions) {
       done.accept(
           Replies.refused(
               "the nodes' heaps have room for %d partitions at most".formatted(maxPartitions)));
-    } else if (newPartitions(change) > 0 && nodeWithFullState() != 0) {
+    } else if (newPartitions(change) > 0
+        && partitions > MemoryPlan.whileStateIsFull(maxPartitions)
+        && nodeWithFullState() != 0) {
       done.accept(
           Replies.refused(
               "the heap of node %d has no room for more partitions"
@@ -147,9 +149,6 @@ final class CatalogService implements Service {
 
   /** Or zero. Every node holds every route. */
   private int nodeWithFullState() {
-    if (host.directory().nodeState().getStateIsFull()) {
-      return host.node();
-    }
     for (NodeInfo node : host.directory().nodes()) {
       NodeState state = host.directory().nodeState(node.getId());
       if (state != null && state.getStateIsFull() && state.getStage() != NodeState.Stage.RETIRED) {

@@ -9,9 +9,9 @@ import java.util.function.LongSupplier;
 
 /**
  * Bounds all kinds of a node's state together, as their own limits add up to more than its heap.
- * While they fill the {@linkplain MemoryPlan#stateBytes plan's part}, the realm takes no new
- * partitions, and each kind is held to a part of its limit. So the kinds that have filled the node
- * stop growing, and shut no other out. Nothing that is stored is dropped for this.
+ * While they fill the {@linkplain MemoryPlan#stateBytes plan's part}, each kind is held to a part
+ * of its limit, and so are the realm's partitions. So the kinds that have filled the node stop
+ * growing, and shut no other out. Nothing that is stored is dropped for this.
  */
 final class StateRoom {
   private final Host host;
@@ -61,7 +61,7 @@ final class StateRoom {
     if (isFull) {
       host.observer()
           .warn(
-              "partitions, producers, offsets, groups, transactions and scheduled messages together fill their %d MiB of this node's heap, so new partitions are refused and the others' limits are lowered: delete unused topics and groups, add nodes, or give the node a larger heap"
+              "partitions, producers, offsets, groups, transactions and scheduled messages together fill their %d MiB of this node's heap, so the limit on each is lowered: delete unused topics and groups, add nodes, or give the node a larger heap"
                   .formatted(roomBytes >> 20));
     }
   }
