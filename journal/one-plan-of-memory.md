@@ -36,17 +36,18 @@ its ten stages is 320 more. Nothing is then left for twenty other shares, so eit
 
 ## The limit on state
 
-`StateRoom` sums a node's state once a second. From half of the heap, the node says so to the others. The realm then takes no new partitions,
-and the node's limit on each other kind is an eighth. So the kinds that filled it stop, by the refusals that they already had, and a small kind still grows.
+`StateRoom` sums a node's state once a second. From half of the heap, the node says so to the others. Its limit on each kind is then an eighth,
+and so is the realm's on partitions. So the kinds that filled it stop, by the refusals that they already had, and a small kind still grows.
 
-State thus ends near 0.61 of the heap, where it could reach 1.33. That is below the three quarters that a move to equal heaps allows.
-With the collector's tenth, the node's 15 MiB, the catalog and the caches, it leaves load at least 9 MiB of 256, 325 of 2,048, and 847 of 4,096. At 128 MiB it is 3 MiB over.
+State thus ends near 0.6 of the heap, where it could reach 1.33. That is below the three quarters that a move to equal heaps allows.
+With the collector's tenth, the node's 15 MiB, the catalog and the caches, it leaves load at least 11 MiB of 256, 343 of 2,048, and 883 of 4,096. At 128 MiB it does not fit.
 
 - The bound is as soft as its parts. Offsets stop at one and a half times their limit, producers at about twice, and a repair brings its replicas regardless.
 - Only growth is refused, so stored state starts as before. The checks before a move are unchanged.
 - A node with 2 GiB, 3,600 replicas and 24,000 routes can reach its limits on producers, offsets and scheduled messages at once, with 807 MiB.
 - **Cost.** A node that is over half full, and worked, now refuses newcomers of its large kinds. If those are groups, it can refuse large joins too.
 
+The first version refused every new partition. `SmallHeapIT` failed, as a node that groups had filled could not create its first topic.
 Two other rules were dropped on paper. "A kind's limit is what the others leave" turns equal shares into a ratchet, as each replica below the mean may grow.
 Freezing each limit when the node fills would freeze that of coordinators at nothing after a restart, before they have loaded.
 
