@@ -95,6 +95,11 @@ final class NodeProcess implements Hardware.Share {
   }
 
   @Override
+  public void afterReading(int peer, Runnable action) {
+    protocolLoop.onSocket(peer, 0, action);
+  }
+
+  @Override
   public void transfer(Machine to, int bytes, Runnable arrival) {
     List<TcpStream> own = transfers.computeIfAbsent(to.id(), _ -> new ArrayList<>());
     TcpStream stream = own.stream().filter(TcpStream::isIdle).findFirst().orElse(null);

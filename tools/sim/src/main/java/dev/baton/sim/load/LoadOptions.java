@@ -128,6 +128,9 @@ final class LoadOptions {
   @Option(names = "--away", paramLabel = "S", description = "Until a killed node starts again.")
   int awaySeconds = 4;
 
+  @Option(names = "--upgrade", description = "By zones, each of which is away as after a kill.")
+  boolean upgrade;
+
   @Option(names = "--weak", paramLabel = "N", description = "Weak hosts, others each 10 s.")
   int weakHosts;
 

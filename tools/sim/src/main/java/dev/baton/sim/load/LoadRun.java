@@ -32,6 +32,9 @@ final class LoadRun {
   private static final long SETTLE_MS = 2_000;
   private static final long MOVE_RETRY_MS = 1_000;
 
+  /** As in the measured job, a weak host has been so for this long. */
+  private static final long UPGRADE_AFTER_MS = 5_000;
+
   /** Waits that a move has caused may outlast it. */
   private static final int SECONDS_AFTER_MOVE = 5;
 
@@ -42,6 +45,7 @@ final class LoadRun {
   private final DataCenter center;
   private final SequencedMap<PartitionId, TopicPartition> partitions = new LinkedHashMap<>();
   private final Disturbances disturbances;
+  private final RollingUpgrade upgrade;
   private final Watch watch;
   private final List<Second> seconds = new ArrayList<>();
 
@@ -52,6 +56,7 @@ final class LoadRun {
     realm = new Realm(options.layout(), dice.fork(), null);
     center = new DataCenter(realm, options.specs());
     disturbances = new Disturbances(options, realm, center, dice.fork());
+    upgrade = new RollingUpgrade(realm, disturbances);
     watch = new Watch(realm, center, partitions.keySet(), disturbances);
   }
 
@@ -83,11 +88,17 @@ final class LoadRun {
     if (!options.control) {
       startMove(options.back);
     }
-    for (int second = 0; second < options.seconds || isMoving(second); second++) {
+    if (options.upgrade) {
+      realm
+          .timeline()
+          .afterMs(UPGRADE_AFTER_MS, () -> upgrade.start(crowd, options.awaySeconds * 1_000L));
+    }
+    for (int second = 0; second < options.seconds || isBusy(second); second++) {
       runSecond(second, crowd);
     }
     report.totals(seconds, center);
 
+    upgrade.end();
     disturbances.end();
     center.lift();
     crowd.setRate(0);
@@ -185,9 +196,12 @@ final class LoadRun {
             : () -> node.operator().startMove(request, done));
   }
 
-  private boolean isMoving(int second) {
+  private boolean isBusy(int second) {
+    return second < options.moveLimitSeconds && (upgrade.isRunning() || isMoving());
+  }
+
+  private boolean isMoving() {
     return !options.control
-        && second < options.moveLimitSeconds
         && seconds.get(seconds.size() - SECONDS_AFTER_MOVE).moved() < partitions.size();
   }
 

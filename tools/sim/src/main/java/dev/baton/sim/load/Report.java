@@ -42,14 +42,14 @@ final class Report {
   void heading() {
     out.accept(
         "   s  offered    acked  batches  fetches retries closes  write,s  read,s"
-            + " elections verdicts hang-ups half-moved  moved  over 90% busy");
+            + " elections verdicts hang-ups handoffs unsettled half-moved  moved  over 90% busy");
   }
 
   void second(Second second) {
     Figures clients = second.clients();
     second.notes().forEach(note -> out.accept("   * " + note));
     say(
-        "%4d %8d %8d %8d %8d %7d %6d %8.2f %7.2f %9d %8d %8d %10d %6d  %s",
+        "%4d %8d %8d %8d %8d %7d %6d %8.2f %7.2f %9d %8d %8d %8d %9d %10d %6d  %s",
         second.number(),
         clients.offered() * scale.traffic(),
         clients.acknowledged() * scale.traffic(),
@@ -62,6 +62,8 @@ final class Report {
         second.count(Kind.ELECTION) * scale.partitions(),
         second.count(Kind.VERDICT),
         second.count(Kind.HANG_UP),
+        second.handoffs() * scale.partitions(),
+        second.unsettled() * scale.partitions(),
         second.halfMoved() * scale.partitions(),
         second.moved() * scale.partitions(),
         byResource(second.shortages()));

@@ -46,6 +46,13 @@ final class Scenarios {
         "weak-hosts",
         "--control --old 12 --new 0 --partitions 4800 --producers 8000 --rate 180000 --weak 3 --weak-in CPU --weak-share 0.28 --warm-up 6 --seconds 18 "
             + REAL_HOSTS);
+    ALL.put(
+        "upgrade",
+        "--control --old 9 --new 0 --rate 90000 --history 2000 --upgrade --seconds 10 --move-limit 400 "
+            + REAL_HOSTS);
+    ALL.put(
+        "weak-upgrade",
+        "--control --new 0 --history 3600 --disk 70 --weak-node 3 --weak-in DISK --upgrade --seconds 10 --move-limit 400");
     ALL.put("weak-source", WEAK_SOURCE);
     ALL.put("weak-way-back", WEAK_SOURCE + " --back");
     ALL.put(

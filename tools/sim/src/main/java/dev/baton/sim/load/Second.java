@@ -9,6 +9,8 @@ import java.util.Map;
  * What one second of a run has shown.
  *
  * @param number counts from the end of the warm-up
+ * @param handoffs the legs that have opened
+ * @param unsettled the partitions that await a handoff or a release
  * @param halfMoved the partitions that both clusters store
  * @param led the partitions that each node leads
  * @param shortages the resources that were nearly full, fullest first
@@ -20,6 +22,8 @@ record Second(
     int number,
     Figures clients,
     List<Reaction> reactions,
+    int handoffs,
+    int unsettled,
     int halfMoved,
     int moved,
     Map<Integer, Long> led,

@@ -48,6 +48,7 @@ final class Watch implements Witness {
   private String from = Layout.OLD;
   private String to = Layout.NEW;
   private List<Reaction> reactions = new ArrayList<>();
+  private int handoffs;
 
   Watch(
       Realm realm,
@@ -65,12 +66,15 @@ final class Watch implements Witness {
     Lead before = leads.put(partition, new Lead(leader.getNode(), leg));
     if (before != null && before.leg == leg) {
       note(Kind.ELECTION, before.node);
+    } else if (before != null) {
+      handoffs++;
     }
   }
 
   /** Forgets what has happened so far. */
   void start() {
     reactions.clear();
+    handoffs = 0;
     center.meters().forEach(meter -> meter.read(1));
     keepPolling();
   }
@@ -89,10 +93,14 @@ final class Watch implements Witness {
     List<Route> routes = latestRoutes();
     List<Reaction> seen = reactions;
     reactions = new ArrayList<>();
+    int opened = handoffs;
+    handoffs = 0;
     return new Second(
         number,
         clients,
         seen,
+        opened,
+        (int) routes.stream().filter(it -> it.hasPlanned() || it.getUnreleased()).count(),
         (int) routes.stream().filter(it -> !isMoved(it) && hasLeft(it)).count(),
         (int) routes.stream().filter(this::isMoved).count(),
         routes.stream()

@@ -34,6 +34,9 @@ public interface Hardware {
 
     void send(Machine to, Envelope envelope, Runnable arrival);
 
+    /** Runs the action once the protocol loop has read all that has come from the peer. */
+    void afterReading(int peer, Runnable action);
+
     /** Carries a request for history, or its answer, on a connection of its own. */
     void transfer(Machine to, int bytes, Runnable arrival);
 

@@ -229,7 +229,17 @@ public final class Wires {
   public void reset(Machine from, Member sender, Machine to) {
     Wire wire = wire(from, to);
     if (wire.cuts.isEmpty()) {
-      timeline.afterMicros(transitMicros(wire, from, to), () -> to.connectionLost(sender));
+      timeline.afterMicros(transitMicros(wire, from, to), () -> readClose(sender, to));
+    }
+  }
+
+  /** Were it to overtake what waits in the socket, a killed node would pass for a silent one. */
+  private static void readClose(Member sender, Machine to) {
+    Hardware.Share share = to.share();
+    if (share == null) {
+      to.connectionLost(sender);
+    } else {
+      share.afterReading(sender.getNode(), () -> to.connectionLost(sender));
     }
   }
 
