@@ -213,13 +213,17 @@ final class StopSurvey {
   /** Nothing, once each of the cluster's partitions has a leader and all its members in full. */
   Optional<String> belowStrength(String cluster) {
     Predicate<Route> ours = route -> route.getLeg().getCluster().equals(cluster);
-    return some(
-            ours.and(
-                route ->
-                    !route.getLeg().getMembersList().stream()
-                        .allMatch(named -> named.equals(directory.incarnation(named.getNode())))),
-            "have a member that is down or not yet renewed")
+    return notRenewed(cluster)
         .or(() -> some(ours.and(this::lacksCopies), "are copying or checking their history"));
+  }
+
+  Optional<String> notRenewed(String cluster) {
+    return some(
+        route ->
+            route.getLeg().getCluster().equals(cluster)
+                && !route.getLeg().getMembersList().stream()
+                    .allMatch(named -> named.equals(directory.incarnation(named.getNode()))),
+        "have a member that is down or not yet renewed");
   }
 
   Optional<String> lackingStandIns(List<Integer> wave) {

@@ -21,10 +21,13 @@ import java.util.stream.Stream;
  * CHECKING    --every partition is at full strength-->       DRAINING
  * DRAINING    --the wave is safe to stop-->                  RESTARTING
  * RESTARTING  --its nodes serve, in new incarnations-->      RENEWING
- * RENEWING    --every partition is at full strength-->       RETURNING
- * RETURNING   --its nodes lead their share again-->          the next wave, or the end
+ * RENEWING    --every leg names those incarnations-->        RETURNING
+ * RETURNING   --full strength, and they lead their share-->  the next wave, or the end
  * any         --a node fails, or the step takes too long-->  halted
  * </pre>
+ *
+ * <p>The wave returns before any copy has ended. The others carry its load until then, and may have
+ * no room to copy.
  */
 final class Wave {
   sealed interface Verdict {
@@ -88,9 +91,10 @@ final class Wave {
           case CHECKING -> check();
           case DRAINING -> await(obstacleToStopping());
           case RESTARTING -> awaitRestart(restarting);
-          case RENEWING -> await(weakness());
+          case RENEWING -> await(notServing().or(() -> survey.notRenewed(upgrade.getCluster())));
           case RETURNING, UNRECOGNIZED ->
-              await(survey.lentSeats(upgrade.getCluster()).or(this::missingLoad));
+              await(
+                  survey.lentSeats(upgrade.getCluster()).or(this::weakness).or(this::missingLoad));
         };
     if (hazard.isPresent() && stopsNodes(verdict)) {
       verdict = await(hazard);

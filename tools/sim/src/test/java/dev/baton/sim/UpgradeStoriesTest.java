@@ -391,6 +391,22 @@ class UpgradeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aWaveTakesItsLoadBackBeforeCopiesEndAndTheNextWaitsForThem() {
+    start(3, 0, 12);
+    scenario.clients().partitions().forEach(each -> scenario.write(each, 3));
+    begin("a", OLD, "v2");
+    int first = drive("a", this::installV2, it -> !it.restart().isEmpty()).wave().getFirst();
+    wires.drop((_, _, it) -> it.hasHistoryHeld() && PartitionId.unpack(it.getPartition()).isData());
+
+    long untilMs = realm.wallClockMs() + 15_000;
+    UpgradeStatus status = drive("a", this::installV2, _ -> realm.wallClockMs() > untilMs);
+
+    assertThat(status.step()).isEqualTo("returning");
+    assertThat(status.reason()).contains("copying or checking");
+    assertThat(realm.machine(first).process().broker().isDraining()).isFalse();
+  }
+
+  @Test
   void aSlowNodeInAnotherZoneOnlyDelaysAWave() {
     start(6, 0, 12);
     scenario.runFor(20_000);
