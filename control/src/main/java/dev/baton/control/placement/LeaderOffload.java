@@ -8,6 +8,7 @@ import dev.baton.core.model.Room;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Shortage;
+import dev.baton.core.peer.SlowNodes;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import java.util.Comparator;
@@ -90,8 +91,10 @@ public final class LeaderOffload {
     boolean waitsLong = waitMs >= LONG_WAIT_MS || state.getLagMs() >= LONG_LAG_MS;
     // The loop need not be full: the client loops yield their cores to it, and fill up first.
     boolean isBehind =
-        waitsLong
-            && (Shortage.of(state, Room.Resource.LOOP) || Shortage.of(state, Room.Resource.LINK));
+        (waitsLong
+                && (Shortage.of(state, Room.Resource.LOOP)
+                    || Shortage.of(state, Room.Resource.LINK)))
+            || (waitMs >= LONG_WAIT_MS && Shortage.of(state, Room.Resource.DISK));
     boolean pushesBack =
         directory.spareConnections(host.node()) == 0
             || state.getBacklogPercent() >= SLOWING_BACKLOG_PERCENT;
@@ -219,8 +222,14 @@ public final class LeaderOffload {
         || !Balancer.isInGoodStanding(host, heir)) {
       return 0;
     }
-    int room = Math.min(Room.of(state).least(), Room.usualOf(state).least());
+    // Its disk has the same work for a follower, so a busy one matters only if writes wait for it.
+    boolean mindsDisk = (long) SlowNodes.TIMES_THE_OTHERS * state.getWriteWaitMs() > ownWaitMs;
+    int room = Math.min(spare(Room.of(state), mindsDisk), spare(Room.usualOf(state), mindsDisk));
     return Math.max(0, Math.min(room, directory.spareConnections(heir)) - Room.RESERVE);
+  }
+
+  private static int spare(Room room, boolean mindsDisk) {
+    return mindsDisk ? room.least() : Math.min(room.loop(), room.link());
   }
 
   private void announce(boolean overloaded) {

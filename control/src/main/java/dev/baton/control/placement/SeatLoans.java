@@ -1,6 +1,7 @@
 package dev.baton.control.placement;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Room;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.NodeInfo;
@@ -50,7 +51,7 @@ public final class SeatLoans {
         && staying(members, wave).size() < wanted(members)
         && directory.nodesOf(route.getLeg().getCluster()).stream()
             .map(NodeInfo::getId)
-            .anyMatch(node -> !members.contains(node) && isSpare(directory, route, node));
+            .anyMatch(node -> !members.contains(node) && isSpare(directory, route, wave, node));
   }
 
   /** Begins a round. */
@@ -86,7 +87,7 @@ public final class SeatLoans {
                 item,
                 wanted(members),
                 staying(members, wave),
-                node -> isSpare(host.directory(), route, node)));
+                node -> isSpare(host.directory(), route, wave, node)));
     members.stream().takeWhile(_ -> nodes.size() < members.size()).forEach(nodes::add);
     plan(item, Plan.newBuilder().setLends(true), List.copyOf(nodes), placer);
   }
@@ -132,12 +133,30 @@ public final class SeatLoans {
     return members.stream().filter(node -> !wave.contains(node)).toList();
   }
 
-  /** A stand-in does a follower's work, which must not overload it. */
-  private static boolean isSpare(NodeDirectory directory, Route route, int node) {
+  private static boolean isSpare(
+      NodeDirectory directory, Route route, List<Integer> wave, int node) {
     return serves(directory, route, node)
         && !directory.isSlow(node)
         && !HealthGate.isDiskLow(directory, node)
-        && !directory.usualRoom(node).isFull();
+        && hasRoom(directory, route, wave, directory.usualRoom(node));
+  }
+
+  /**
+   * A stand-in does a follower's work, which must not overload it. That shows in its room only
+   * after seconds, when most seats have been lent, so it needs room for its part of the whole wave.
+   * The last of its room is kept for partitions whose writes would wait for a weak member.
+   */
+  private static boolean hasRoom(
+      NodeDirectory directory, Route route, List<Integer> wave, Room room) {
+    List<Integer> staying = staying(Routes.nodes(route.getLeg()), wave);
+    if (staying.stream().anyMatch(directory::isSlow)) {
+      return true;
+    }
+    if (staying.stream().anyMatch(node -> Windows.needsRelief(directory, node))) {
+      return !room.isFull();
+    }
+    int nodes = directory.nodesOf(route.getLeg().getCluster()).size();
+    return (100 - room.least()) * nodes <= (100 - Room.RESERVE) * (nodes - wave.size());
   }
 
   private static boolean serves(NodeDirectory directory, Route route, int node) {

@@ -34,6 +34,10 @@ class ShortOfRoomTest {
   private static final String KILL =
       "away --ample --old 12 --new 0 --partitions 4800 --rate 5000 --history 0 --warm-up 5 --seconds 7";
 
+  /** Until the first zone is back. */
+  private static final String UPGRADE =
+      "weak-upgrade --weak-node 0 --thin 200 --thin-partitions 20 --warm-up 5 --move-limit 50";
+
   private static final Map<String, Verdicts> RUNS = new ConcurrentHashMap<>();
 
   @ParameterizedTest
@@ -104,6 +108,17 @@ class ShortOfRoomTest {
   void severalNodesThatLoseMostOfTheirCoresAreRelievedAtOnce() {
     assertHoldsForAFewSeeds(
         Property.THREE_SECONDS, "weak-hosts --thin 200 --thin-partitions 20 --seconds 8");
+  }
+
+  @Test
+  void anUpgradeByZonesLendsNoMoreSeatsThanTheOtherDisksCanTake() {
+    assertHolds(Property.THREE_SECONDS, UPGRADE);
+    assertHolds(Property.NO_CASCADE, UPGRADE);
+  }
+
+  @Test
+  void aNodeWithHalfADiskShedsTheLeadsThatADrainBringsIt() {
+    assertHolds(Property.THREE_SECONDS, UPGRADE + " --weak-node 3 --move-limit 18");
   }
 
   @Test
