@@ -2,6 +2,7 @@ package dev.baton.control.placement;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
@@ -19,10 +20,13 @@ public final class Repairer {
   private static final long DEAD_AFTER_MS = 3_000;
 
   /**
-   * When a dead member's seats go to others. A longer time spares an outage its handoffs, but until
-   * then one more fault stops the partition. See journal/one-queue-of-handoffs.md.
+   * About what it takes to give a seat to another node and back. A dead node is waited for as long
+   * as that would take for all its seats, which spares a restart those handoffs. Until then one
+   * more fault stops the partition. See journal/waiting-for-a-restart.md.
    */
-  private static final long REPLACE_AFTER_MS = 3_000;
+  private static final long SEAT_ROUND_TRIP_MS = 8;
+
+  private static final long LONGEST_RESTART_MS = 30_000;
 
   /** A node that was drained first is expected back, so its partitions are not copied so soon. */
   private static final long DRAINED_GRACE_MS = 300_000;
@@ -46,11 +50,36 @@ public final class Repairer {
         || host.directory().duties().of(node) != Duty.IN_SERVICE;
   }
 
-  /** Whether the node's seats should go to others. */
+  /** Whether all the node's seats should go to others. */
   public static boolean isGivenUp(Host host, int node) {
+    return isLost(host, node)
+        && (host.directory().duties().isLeaving(node)
+            || host.directory().downForMs(node) >= restartMs(host));
+  }
+
+  /** Whether those should that cannot wait for a restart. */
+  private static boolean isLost(Host host, int node) {
     boolean expected =
         host.directory().isDraining(node) && !host.directory().duties().isLeaving(node);
-    return host.directory().downForMs(node) >= (expected ? DRAINED_GRACE_MS : REPLACE_AFTER_MS);
+    return host.directory().downForMs(node) >= (expected ? DRAINED_GRACE_MS : DEAD_AFTER_MS);
+  }
+
+  private static long restartMs(Host host) {
+    long partitions = (long) host.routes().all().size() * host.scheduler().scale().partitions();
+    int nodes = Math.max(1, host.directory().nodesOf(host.cluster()).size());
+    long seats = partitions * Placer.DEFAULT_REPLICAS / nodes;
+    return Math.min(seats * SEAT_ROUND_TRIP_MS, LONGEST_RESTART_MS);
+  }
+
+  /** Whether the members that are left take its writes at full speed. All depends on the others. */
+  private boolean canWait(Survey.Item item, List<Integer> members) {
+    NodeDirectory directory = host.directory();
+    return item.id().isData()
+        && members.stream()
+                .filter(node -> Placer.takesSeats(directory, node, item.id()))
+                .filter(node -> !directory.isSlow(node) && !HealthGate.isDiskLow(directory, node))
+                .count()
+            >= TemporaryMembers.needed(item.route(), item.topic());
   }
 
   public void repair(Survey.Item item, Placer placer) {
@@ -60,7 +89,11 @@ public final class Repairer {
     }
     List<Integer> members = Routes.nodes(route.getLeg());
     int count = Math.max(placer.replicas(item.id(), item.topic().getReplicas()), members.size());
-    List<Integer> kept = members.stream().filter(node -> !isGivenUp(host, node)).toList();
+    List<Integer> kept =
+        members.stream()
+            .filter(
+                node -> !isLost(host, node) || (!isGivenUp(host, node) && canWait(item, members)))
+            .toList();
     if ((kept.size() == count && !route.hasPlanned()) || !queue.takes(Priority.REPAIR, item)) {
       return;
     }

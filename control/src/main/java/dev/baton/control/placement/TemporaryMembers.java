@@ -96,7 +96,7 @@ public final class TemporaryMembers {
   }
 
   /** How many members must be up for the partition to take every write. */
-  private static int needed(Route route, Topic topic) {
+  static int needed(Route route, Topic topic) {
     int members = route.getLeg().getMembersCount();
     return Math.clamp(TopicSetting.minInSyncReplicas(topic), members / 2 + 1, members);
   }

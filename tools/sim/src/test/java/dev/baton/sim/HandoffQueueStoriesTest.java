@@ -150,6 +150,40 @@ class HandoffQueueStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aNodeWithManySeatsKeepsThemThroughARestartButNotForGood() {
+    start(Layout.wide(6, 0), 2_000);
+    Machine away = realm.cluster(OLD).getLast();
+    long seats = dataSeatsOf(away);
+
+    away.kill();
+    scenario.runFor(7_000);
+    assertThat(dataSeatsOf(away)).isEqualTo(seats);
+    assertThat(count(Event.MEMBER_REPLACED)).as("of groups and the catalog").isPositive();
+
+    scenario.runFor(6_000);
+    assertThat(dataSeatsOf(away)).isZero();
+  }
+
+  @Test
+  void aPartitionThatNeedsEveryMemberWaitsForNoRestart() {
+    start(Layout.wide(6, 0), 2_000);
+    requireInSync(3);
+    Machine away = follower(0);
+    long seats = dataSeatsOf(away);
+
+    away.kill();
+    scenario.runFor(5_000);
+
+    assertThat(dataSeatsOf(away)).isLessThan(seats);
+  }
+
+  private long dataSeatsOf(Machine node) {
+    return scenario.clients().partitions().stream()
+        .filter(it -> Routes.member(scenario.route(it).getLeg(), node.id()) != null)
+        .count();
+  }
+
+  @Test
   void partitionsWithoutAQuorumTakeNoPlacesFromTheRepairsOfOthers() {
     start(Layout.wide(9, 0), 1_200);
     scenario.runFor(6_000);
