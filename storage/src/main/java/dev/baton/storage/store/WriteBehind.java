@@ -40,6 +40,9 @@ final class WriteBehind {
   /** A write gives way to a late journal after each such share of the budget: about a megabyte. */
   private static final int WAY_STEPS = 256;
 
+  /** Only beyond this share of its limit does a backlog slow live writes. */
+  private static final double SLOWING_BACKLOG = 0.5;
+
   private record Removal(PartitionId partition, long from, long to) {}
 
   private record Pass(List<Removal> removals, List<Cut> cuts, List<Unwritten> batches) {
@@ -278,7 +281,8 @@ final class WriteBehind {
                 : toSync == null && first.isEmpty() ? List.of() : buffer.startWriting(toWrite));
     // More writers make smaller files, which then take more merging.
     // On a disk that is short they would only take the journal's share.
-    int writers = isBehind && (!syncsAreLate || backlog().share() > 0) ? files.maxWriters() : 1;
+    int writers =
+        isBehind && (!syncsAreLate || backlog().share() > SLOWING_BACKLOG) ? files.maxWriters() : 1;
     Referring to =
         pass.batches().stream().allMatch(it -> it.journaled().isEmpty()) ? null : referring;
     Workers.Task task =
