@@ -9,9 +9,11 @@
 **Fix.** `Diverge` logs how far the logs are the same. Before a commit goes either way, the partition's leader reads Kafka to its end, as it may not have seen the difference yet.
 The commit is lowered to that offset, but not below the log's start, where a consumer would reset to the end.
 
+A commit that goes to Kafka carries Kafka's epoch of the last copied batch, by which its consumer notices a later unclean election.
+
 **Cost.** Such a group reads again. If Kafka has lost all of its last leader epoch, it does not say from where, and the group reads the whole partition again.
 Until a group has moved, reading its offsets on Baton takes a `ListOffsets` at Kafka, and waits while one of its partitions has no leader there.
 
-**Left.** Commits that go to Kafka carry no leader epoch, so they do not notice an unclean election that comes later. A copy that is behind or has full disks is not waited for, so that it keeps no group from leaving.
+**Left.** A copy that is behind or has full disks is not waited for, so that it keeps no group from leaving.
 
 **Tests.** `SourceGateTest.aCommitComesToBatonNoHigherThanTheLogsAreTheSame` and the two after it, and `FrontStoriesTest.logsAreNotCalledTheSameBeforeKafkaIsRead`.

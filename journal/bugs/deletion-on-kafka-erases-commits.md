@@ -14,7 +14,10 @@ So the envoy now has every group on Kafka copied before any cut, and again 5 s a
 **What the first design got wrong.** A round that followed Kafka would erase the offsets at the very deletion, before the node had heard of it. So it erases nothing.
 But then a group that the operator deletes on Kafka would come back after `retire`, as Kafka no longer lists it. So the release has each shard copy its untaken groups once more, in full.
 
-**Left.** A group that was committing on Kafka reads the last round's records again, and one that began since has no offset. The status says so.
+**Measured** once, on Kafka 4.4 and four busy cores: 1,000 dormant groups, and 20 that committed 500 partitions every second or so. The move took 16 s.
+After the deletion Baton had all 11,000 offsets, and the busy groups' were 3.5 to 3.7 s old.
+
+**Left.** A group that was committing on Kafka is back where the last round saw it, and one that began since has no offset. The status says so.
 `OffsetFetch` cannot do better: Kafka acknowledges a commit without Baton, and drops it with the topic, so both can fall between any two reads. No ACL keeps a super user from deleting.
 Following `__consumer_offsets` would see the commit. That was not built: it is a second importer, and would not work on a service that hides the topic.
 

@@ -16,6 +16,9 @@ final class FakeSource {
   /** By partition of {@link Connection#TOPIC}. */
   final Map<Integer, Long> offsets = new TreeMap<>();
 
+  /** Of the commits that Baton has made. */
+  final Map<Integer, Integer> epochs = new TreeMap<>();
+
   /** By node, what it tells the status. */
   final Map<FakeNode, String> notes = new HashMap<>();
 
@@ -127,6 +130,7 @@ final class FakeSource {
             failed,
             () -> {
               if (node.equals(holder)) {
+                commits.forEach(it -> epochs.put(it.partition(), it.leaderEpoch()));
                 commits.forEach(it -> offsets.put(it.partition(), it.offset()));
                 offsets.values().removeIf(it -> it < 0);
                 clock.after(WAY_MS, done);

@@ -191,6 +191,23 @@ final class SourceGateTest extends RealmFixture {
   }
 
   @Test
+  void aCommitGoesBackWithKafkasEpochIfThatCoversItAndAnUnchangedOneIsNotWritten() {
+    Map.of(50L, 7, 49L, -1)
+        .forEach(
+            (copiedTo, epoch) -> {
+              var story = new SourceGateTest();
+              story.realm.comparison =
+                  Reply.newBuilder().setKafkaEpoch(7).setOffset(copiedTo).build();
+              story.kafka.offsets.put(1, 7L);
+              story.client.commit(Member.NONE, 50);
+
+              story.handBack();
+
+              assertThat(story.kafka.epochs).isEqualTo(Map.of(0, epoch));
+            });
+  }
+
+  @Test
   void aGroupWaitsUntilTheLogsHaveBeenCompared() {
     realm.comparison = Replies.of(Status.NOT_YET, "unread");
     assertThat(take().getReason()).contains("unread");

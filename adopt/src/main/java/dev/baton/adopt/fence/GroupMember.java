@@ -177,6 +177,7 @@ record GroupMember(
               new OffsetCommitRequestPartition()
                   .setPartitionIndex(it.partition())
                   .setCommittedOffset(it.offset())
+                  .setCommittedLeaderEpoch(it.leaderEpoch())
                   .setCommittedMetadata(it.metadata()));
     }
     var request =

@@ -99,6 +99,8 @@ class FrontedGroupsIT {
     fronted.leaveBaton();
 
     fronted.assertCommitsOnKafka("g", Map.of(FIRST, 1L, SECOND, 2L));
+    var commits = kafka.admin().listConsumerGroupOffsets("g").partitionsToOffsetAndMetadata().get();
+    assertThat(commits.get(FIRST).leaderEpoch()).as("Kafka's epoch").contains(0);
   }
 
   @Test

@@ -9,8 +9,18 @@ import java.util.function.Consumer;
  * protocol loop, with one call at a time for a group. A call that fails may have taken effect.
  */
 public interface SourceGroups {
-  /** An offset of -1 says that the group has none there. */
-  record Position(String topic, int partition, long offset, String metadata) {}
+  /** An offset of -1 says that the group has none there. Only a commit has Kafka's leader epoch. */
+  record Position(String topic, int partition, long offset, String metadata, int leaderEpoch) {
+    public static final int NO_EPOCH = -1;
+
+    public Position(String topic, int partition, long offset, String metadata) {
+      this(topic, partition, offset, metadata, NO_EPOCH);
+    }
+
+    public Position withEpoch(int epoch) {
+      return new Position(topic, partition, offset, metadata, epoch);
+    }
+  }
 
   /** The cause is a clause for operators. */
   record Failure(String cause, boolean hasMembers) {

@@ -1,5 +1,7 @@
 package dev.baton.groups.adopted;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.SourceGroups.Position;
@@ -97,12 +99,12 @@ final class HandBack {
       return false;
     } else if (cameLowered(ofKafka) && ofKafka.offset() > lowered.offset()) {
       return true; // The group has read Kafka's own records up to there.
-    } else if (!lowered.equals(ours.offsets().get(partition))) {
+    } else if (lowered.offset() < requireNonNull(ours.offsets().get(partition)).offset()) {
       return false; // Kafka's may be of records that it has lost since.
     } else if (ours.changed().contains(partition)) {
       return overtaken.contains(ofKafka.topic()) && ofKafka.offset() > lowered.offset();
     }
-    return overtaken.contains(ofKafka.topic()) || ofKafka.equals(lowered);
+    return overtaken.contains(ofKafka.topic()) || ofKafka.offset() == lowered.offset();
   }
 
   private boolean cameLowered(Position position) {

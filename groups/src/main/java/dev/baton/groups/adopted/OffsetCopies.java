@@ -230,6 +230,7 @@ public final class OffsetCopies {
               compared,
               wanted -> {
                 wanted.keySet().retainAll(placed.keySet());
+                wanted.replaceAll((_, it) -> it.withEpoch(Position.NO_EPOCH));
                 wanted.putAll(kept);
                 done.accept(wanted);
               },
@@ -257,10 +258,18 @@ public final class OffsetCopies {
                   if (reply.hasSameTo()) {
                     lowered.computeIfPresent(partition, (_, it) -> atMost(it, reply.getSameTo()));
                   }
+                  lowered.computeIfPresent(partition, (_, it) -> withKafkasEpoch(it, reply));
                 },
                 next),
         () -> done.accept(lowered),
         failed);
+  }
+
+  /** By it, the group's consumers notice an unclean election on Kafka after they have gone back. */
+  private static Position withKafkasEpoch(Position position, Reply comparison) {
+    return comparison.hasKafkaEpoch() && position.offset() <= comparison.getOffset()
+        ? position.withEpoch(comparison.getKafkaEpoch())
+        : position;
   }
 
   /** The metadata describes the offset that it came with. */
