@@ -32,15 +32,15 @@ public final class Holes {
 
   /**
    * Whether it lacks something from before the present leg. Only the records have an offset for
-   * that, so any other history counts if its start is missing.
+   * that, so any other history counts if its start is missing. The legs of a loan count as one,
+   * since its stand-ins have all that came after it began.
    */
   static boolean precedeLeg(RecordStore store, PartitionState state) {
     Route route = state.route();
+    long firstOffset = route.hasLoan() ? route.getLoan().getFromOffset() : route.getSealOffset();
     for (History history : state.content().histories()) {
       long legStart =
-          history.key().equals(Routes.partition(route))
-              ? route.getSealOffset()
-              : history.retainedFrom() + 1;
+          history.key().equals(Routes.partition(route)) ? firstOffset : history.retainedFrom() + 1;
       if (firstMissing(store, history, 0) < Math.min(legStart, history.endOffset())) {
         return true;
       }

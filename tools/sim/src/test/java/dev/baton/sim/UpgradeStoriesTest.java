@@ -234,6 +234,62 @@ class UpgradeStoriesTest extends MaintenanceStories {
     assertThat(count(Event.DIGEST_MISMATCH)).isPositive();
   }
 
+  /** The owner lacks what came while it was down, which then precedes the new leg. */
+  @Test
+  void aChangeOfLeaderWhileASeatIsLentDegradesNothing() {
+    Machine owner = lendASeat();
+    owner.kill();
+    scenario.write(partition, 3);
+    long leg = route().getLeg().getNumber();
+    Machine shortOfDisk = leader();
+    forbidCopies(shortOfDisk);
+    scenario.runUntil("a new leg", () -> route().getLeg().getNumber() > leg && route().getOpen());
+    allowCopies(shortOfDisk);
+
+    owner.start();
+    scenario.runFor(3_000);
+
+    assertThat(route().hasLoan()).isTrue();
+    assertThat(leader().process().status().degraded()).isZero();
+  }
+
+  /** It copies nothing until it has its seats back, so the upgrade must not wait for that. */
+  @Test
+  void anUpgradeGoesOnIfTheOwnerOfALentSeatComesBackEmpty() {
+    Machine owner = lendASeat();
+    owner.wipe();
+    owner.install("v2", NEXT_LEVEL);
+    owner.start();
+
+    UpgradeStatus end = drive("a", this::installV2, this::hasEnded);
+
+    assertThat(end.state()).as(end.reason()).isEqualTo("finished");
+    assertThat(scenario.readAll(partition)).hasSize(3);
+  }
+
+  /** Gives the first wave's node, which is due to restart, and has lent its seat. */
+  private Machine lendASeat() {
+    start(4, 0, 4);
+    scenario.runFor(5_000);
+    partition =
+        scenario.clients().partitions().stream()
+            .filter(it -> membersOf(it).containsAll(List.of(1, 2)))
+            .findFirst()
+            .orElseThrow();
+    scenario.write(partition, 3);
+    begin("a", OLD, "v2");
+    UpgradeStatus due =
+        drive(
+            "a",
+            this::installV2,
+            it ->
+                !it.restart().isEmpty()
+                    && route().hasLoan()
+                    && !membersOf(partition).containsAll(it.wave()));
+    waves.add(due.wave());
+    return realm.machine(due.wave().getFirst());
+  }
+
   @Test
   void standInsCopyTheHistoryAndStayIfTheWaveNeverComesBack() {
     start(4, 0, 8);
