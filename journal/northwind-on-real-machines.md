@@ -69,3 +69,4 @@ With 60% taken it shed nothing and they waited 4.4 s, since peers that had latel
 **Question.** Why did the way back not end? By arithmetic, a few weak standbys fill a quarter of every leader's log within 8 s, and all standbys then lost their entries. That is mended.
 The model's way back ends either way, and no process on one machine loses its network's cores. Does it now end on real machines, and what does it wait for?
 Twelve sources, of which two are made weak, are the fewest at which most partitions have no weak standby.
+[It ended, and showed two more bugs](the-way-back.md), for 57 core-hours.

@@ -23,7 +23,7 @@ final class ActivityLog {
           Event.ELECTED_BY_ALL_MEMBERS, "restarted by all their members",
           Event.STEPPED_DOWN, "given up",
           Event.SEALED, "handed off",
-          Event.RENEWED, "renewed for a restarted member",
+          Event.RENEWED, "renewed on the same nodes",
           Event.RELEASED, "released, with history whole on every member",
           Event.REPLICA_DROPPED, "deleted here, as no longer needed",
           Event.MEMBER_REPLACED, "given a new member for one that is down",
