@@ -72,6 +72,11 @@ public final class Allowance {
     return bytes;
   }
 
+  /** Counts as a wait: some work under way goes no faster than the rate. */
+  public void noteHeldBack() {
+    heldBack = true;
+  }
+
   /** Whether anyone has waited since the last call. */
   public boolean takeHeldBack() {
     boolean wasHeldBack = heldBack;

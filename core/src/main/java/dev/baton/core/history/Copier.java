@@ -124,8 +124,10 @@ final class Copier {
     links.onInterval(largeAnswerBytes);
     for (int source : readsBySource.keySet()) {
       if (host.peers().clusterLinks().isFar(source)) {
-        // The rate holds back an answer that is under way, as it does a read that waits.
+        // Both rates hold back an answer that is under way, as they do a read that waits. Otherwise
+        // other nodes would take this one's share of the limit while a large batch crosses.
         links.from(source).allows();
+        links.limitFrom(source).noteHeldBack();
         peers.pace(source, links.bytesPerSecondFrom(source));
       }
     }
@@ -404,6 +406,8 @@ final class Copier {
             .setCompress(isFar)
             .setUrgent(isUrgent)
             .setBytesPerSecond(isUrgent ? 0 : rate),
+        // Part of an answer may have crossed before its holder was lost.
+        waitedMs -> limit.spend((long) Math.min(deposit, rate / 1000.0 * waitedMs)),
         batches -> {
           reads.remove(beganAtMs);
           if (reads.isEmpty()) {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** Paces this node's copies by the {@link WayQueue} from each cluster. */
 final class CopyLinks {
   /** Answers make up for the pauses between them. The next is asked for only within the limit. */
-  private static final double AHEAD_OF_LIMIT = 1.25;
+  private static final double AHEAD_OF_LIMIT = 1.1;
 
   private static final double MAX_ANSWER_MS = 2_000;
 

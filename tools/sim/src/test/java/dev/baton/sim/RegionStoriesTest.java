@@ -25,12 +25,15 @@ import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.RegionLink;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The clusters are 80 ms apart, and share one link. */
 class RegionStoriesTest extends OperatorStories {
@@ -56,6 +59,27 @@ class RegionStoriesTest extends OperatorStories {
     realm.cluster(NEW).getLast().kill();
     realm.cluster(OLD).getLast().kill();
     assertThat(rateTo(NEW, 10_000)).isBetween(LIMIT * 85L / 100, LIMIT * 11L / 10);
+  }
+
+  /** A batch is seconds on its way, in which its reader asks for nothing. This link counts no headers, so it gets no tenth more. */
+  @ParameterizedTest
+  @ValueSource(ints = {6_000, 8_000, 10_000})
+  void theLimitHoldsWhileLargeBatchesCrossAndASourceIsKilled(int killAtMs) {
+    int limit = 800_000;
+    begin(3, 0);
+    for (int i = 0; i < 240; i++) {
+      write(new PartitionId(partition.topic(), i % 3), i % 3 == 0 || i >= 48 ? 30_000 : 900_000);
+      scenario.runUntil("an answer", () -> unanswered == 0);
+    }
+    start(move(limit, false));
+    realm.timeline().afterMs(killAtMs, scenario.leader(new PartitionId(partition.topic(), 1))::kill);
+
+    long[] rates = LongStream.range(0, 25).map(_ -> rateTo(NEW, 1_000)).toArray();
+    for (int from = 0; from + 10 <= rates.length; from++) {
+      assertThat(Arrays.stream(rates, from, from + 10).sum() / 10)
+          .as("%s", Arrays.toString(rates))
+          .isBetween(limit * 80L / 100, (long) limit);
+    }
   }
 
   @Test
@@ -402,7 +426,11 @@ class RegionStoriesTest extends OperatorStories {
   }
 
   private void write(PartitionId to) {
-    var bytes = new byte[BATCH_BYTES];
+    write(to, BATCH_BYTES);
+  }
+
+  private void write(PartitionId to, int size) {
+    var bytes = new byte[size];
     random.nextBytes(bytes);
     for (int i = 0; compressible && i < bytes.length; i++) {
       bytes[i] &= 7;
