@@ -10,7 +10,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -97,10 +96,6 @@ class MeasureIT {
 
   /** The job itself fails if nodes send a tenth more than their limit. */
   @Test
-  @EnabledIfSystemProperty(
-      named = "baton.regions",
-      matches = "true",
-      disabledReason = "nodes at times pass the limit: see docs/known-issues.md")
   void movesToAnotherRegionWithinALimitWhileASourceIsKilled() throws Exception {
     var settings =
         Map.of(

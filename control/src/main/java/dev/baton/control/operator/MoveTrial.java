@@ -54,7 +54,13 @@ record MoveTrial(Host host, Inquiries inquiries, Move move) {
                   (node, finding) ->
                       Optional.ofNullable(found.get(node))
                           .ifPresent(it -> it.getTriedBuilder().mergeFrom(finding.getTrial())));
-      ask(Trial.Part.LOAD, move.getFrom(), roundTripMs, all.part(note));
+      Trial terms =
+          Trial.newBuilder()
+              .setMove(move)
+              .setRoundTripMs(roundTripMs)
+              .setOneWay(onlyIfDistant)
+              .build();
+      ask(new Step(Trial.Part.LOAD, move.getFrom()), terms, all.part(note));
       var inTurn =
           List.of(
               new Step(Trial.Part.LINK, move.getTo()),
@@ -65,7 +71,7 @@ record MoveTrial(Host host, Inquiries inquiries, Move move) {
       all.partStarted();
       askInTurn(
           inTurn.subList(0, onlyIfDistant ? 1 : inTurn.size()).iterator(),
-          roundTripMs,
+          terms,
           note,
           all::partDone);
     }
@@ -78,25 +84,20 @@ record MoveTrial(Host host, Inquiries inquiries, Move move) {
   }
 
   private void askInTurn(
-      Iterator<Step> steps, int roundTripMs, Consumer<Map<Integer, Finding>> note, Runnable done) {
+      Iterator<Step> steps, Trial terms, Consumer<Map<Integer, Finding>> note, Runnable done) {
     if (steps.hasNext()) {
-      Step step = steps.next();
-      ask(
-          step.part(),
-          step.cluster(),
-          roundTripMs,
-          note.andThen(_ -> askInTurn(steps, roundTripMs, note, done)));
+      ask(steps.next(), terms, note.andThen(_ -> askInTurn(steps, terms, note, done)));
     } else {
       done.run();
     }
   }
 
-  private void ask(
-      Trial.Part part, String cluster, int roundTripMs, Consumer<Map<Integer, Finding>> done) {
-    var trial = Trial.newBuilder().setPart(part).setMove(move).setRoundTripMs(roundTripMs);
-    long ms = Trials.durationMs(roundTripMs) / (part == Trial.Part.LOAD ? 1 : 2);
+  private void ask(Step step, Trial terms, Consumer<Map<Integer, Finding>> done) {
+    var trial = terms.toBuilder().setPart(step.part());
+    // An earlier build watches the load for both ways.
+    long ms = Trials.durationMs(trial.clone().clearOneWay());
     inquiries.poll(
-        host.directory().nodesOf(cluster).stream().map(NodeInfo::getId).toList(),
+        host.directory().nodesOf(step.cluster()).stream().map(NodeInfo::getId).toList(),
         Inquiry.newBuilder().setTrial(trial),
         ms + SPARE_PATIENCE_MS,
         done);

@@ -15,6 +15,7 @@ import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.TransferRequest;
 import dev.baton.core.proto.Trial;
+import dev.baton.core.proto.TrialOrBuilder;
 import dev.baton.core.proto.TrialResult;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class Trials {
   /** Each watch keeps a few words for every partition that the node leads. */
   private static final int MAX_WATCHES = 8;
+
+  /** A shorter watch could take one of a load's bursts for its rate. */
+  private static final long LEAST_WATCH_MS = 2_000;
 
   /** Longer than a block of any network device that compresses. */
   private static final int PATTERN_BYTES = 64 << 10;
@@ -57,11 +61,13 @@ public final class Trials {
     this.folder = folder;
   }
 
-  /**
-   * How long the trials of the link, one way after the other, take. The load is watched as long.
-   */
-  public static long durationMs(long roundTripMs) {
-    return 2 * LinkTrial.durationMs(roundTripMs);
+  /** The load is watched for as long as the link is tried, one way after the other. */
+  public static long durationMs(TrialOrBuilder trial) {
+    long oneWayMs = LinkTrial.durationMs(trial.getRoundTripMs());
+    if (trial.getPart() != Trial.Part.LOAD) {
+      return oneWayMs;
+    }
+    return trial.getOneWay() ? Math.clamp(LEAST_WATCH_MS, oneWayMs, 2 * oneWayMs) : 2 * oneWayMs;
   }
 
   /** All that the latest trials for a move between these clusters have found. */
@@ -155,7 +161,7 @@ public final class Trials {
               return topic != null
                   && scope.isToTake(new Survey.Item(replica.id(), topic, replica.route()));
             },
-            durationMs(trial.getRoundTripMs()),
+            durationMs(trial),
             found -> {
               watches--;
               results.put(key, found.build());

@@ -46,6 +46,11 @@ public final class SpareRate {
   /** For the queue that stands now. */
   private boolean hasFallen;
 
+  private double keptOfLastPeak = 1;
+
+  /** By this factor a rate may still rise as fast as it did at first. */
+  private double quickRise = 1;
+
   private int lastQueuePercent;
   private double used;
   private double live;
@@ -80,6 +85,15 @@ public final class SpareRate {
 
   public double bytesPerSecond() {
     return bytesPerSecond;
+  }
+
+  /** For a change in the room that is known before the queue can show it. */
+  public void setBytesPerSecond(double rate) {
+    bytesPerSecond = Math.max(rate, leastBytesPerSecond);
+  }
+
+  public boolean isLongLink() {
+    return isLongLink;
   }
 
   public double liveBytesPerSecond() {
@@ -119,16 +133,25 @@ public final class SpareRate {
       // A queue that shrinks shows that the rate is low enough.
       if (sinceFallMs >= feedbackMs && queuePercent >= lastQueuePercent) {
         sinceFallMs = 0;
+        keptOfLastPeak = hasFallen ? keptOfLastPeak : 1;
         // Work in large steps may seem to use nothing between them.
         double inUse = Math.clamp(used, bytesPerSecond / 2, bytesPerSecond);
         double kept = isLongLink && !givesWayAtOnce && !hasFallen ? MOST_KEPT : kept(queuePercent);
         bytesPerSecond = (heldBack ? bytesPerSecond : inUse) * kept;
         hasFallen = true;
+        keptOfLastPeak *= kept;
       }
     } else {
       calmForMs += INTERVAL_MS;
+      if (hasFallen && isLongLink && !givesWayAtOnce) {
+        // Part of the fall served only to empty the queue. The room lies between this rate and the
+        // one that made it, so it goes quickly to the middle, as BIC TCP does.
+        quickRise = (1 + 1 / keptOfLastPeak) / 2;
+      }
       hasFallen = false;
-      double risen = bytesPerSecond * rise(queuePercent, feedbackMs, doublingMs);
+      double quick = Math.min(quickRise, StrictMath.pow(2, (double) INTERVAL_MS / doublingMs));
+      quickRise /= quick;
+      double risen = bytesPerSecond * Math.max(quick, rise(queuePercent, feedbackMs, doublingMs));
       double shownSpare = Math.max(firstBytesPerSecond * (100 - queuePercent) / 100, 2 * used);
       bytesPerSecond =
           heldBack

@@ -76,6 +76,7 @@ public final class BackgroundPacer {
   private int weightAskingBefore;
   private long spentBytes;
   private boolean heldBack;
+  private long heldBackAtMs = Integer.MIN_VALUE;
   private long yieldedAtMs = Integer.MIN_VALUE;
 
   /** The pacer of a node. */
@@ -116,9 +117,10 @@ public final class BackgroundPacer {
     double perSecond = scheduler.scale().traffic() * 1000.0 / elapsedMs;
     rate.onCarried(spentBytes * perSecond, liveBytes * perSecond);
     // The rate never doubles before the queue can tell, and live writes would pay for going too
-    // far.
-    long doublingMs = liveBytes > 0 ? 2 * feedbackMs : feedbackMs;
+    // far. A long link has some that no node counts.
+    long doublingMs = liveBytes > 0 || rate.isLongLink() ? 2 * feedbackMs : feedbackMs;
     rate.onInterval(queuePercent, feedbackMs, doublingMs, heldBack);
+    heldBackAtMs = heldBack ? intervalStartMs : heldBackAtMs;
     yieldedAtMs = heldBack && wasShortLately() ? intervalStartMs : yieldedAtMs;
     interval++;
     weightAskingBefore = weightAsking;
@@ -137,6 +139,11 @@ public final class BackgroundPacer {
     }
     spentOnLoopBytes = 0;
     heldBackByLoop = false;
+  }
+
+  /** Whether a higher rate would have sped up some work in so long a time. */
+  boolean wasHeldBackWithin(long ms) {
+    return scheduler.nowMs() - heldBackAtMs < ms;
   }
 
   /** Whether work has been held back for a queue in the last seconds. */

@@ -9,6 +9,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.ClusterLink;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Route;
@@ -122,13 +123,14 @@ final class Copier {
 
   void onInterval() {
     links.onInterval(largeAnswerBytes);
+    long answers = Math.max(1, answersFromFar());
     for (int source : readsBySource.keySet()) {
       if (host.peers().clusterLinks().isFar(source)) {
         // Both rates hold back an answer that is under way, as they do a read that waits. Otherwise
         // other nodes would take this one's share of the limit while a large batch crosses.
         links.from(source).allows();
         links.limitFrom(source).noteHeldBack();
-        peers.pace(source, links.bytesPerSecondFrom(source));
+        peers.pace(source, Math.ceilDiv(links.bytesPerSecondFrom(source), answers));
       }
     }
   }
@@ -405,9 +407,8 @@ final class Copier {
             .setTakesBlocks(isFar || host.store().takesBlocks())
             .setCompress(isFar)
             .setUrgent(isUrgent)
-            .setBytesPerSecond(isUrgent ? 0 : rate),
-        // Part of an answer may have crossed before its holder was lost.
-        waitedMs -> limit.spend((long) Math.min(deposit, rate / 1000.0 * waitedMs)),
+            .setBytesPerSecond(
+                isUrgent ? 0 : isFar ? Math.ceilDiv(rate, answersFromFar() + 1) : rate),
         batches -> {
           reads.remove(beganAtMs);
           if (reads.isEmpty()) {
@@ -429,6 +430,23 @@ final class Copier {
                     next();
                   });
         });
+  }
+
+  /**
+   * How many answers are coming over a scarce link, and so share its rate. A read that is younger
+   * than a round trip takes none of it yet.
+   */
+  private long answersFromFar() {
+    long nowMs = host.scheduler().nowMs();
+    long answers = 0;
+    for (Map.Entry<Integer, Deque<Long>> reads : readsBySource.entrySet()) {
+      ClusterLink link = host.peers().clusterLinks().with(reads.getKey());
+      if (link != null && link.isScarce()) {
+        answers +=
+            reads.getValue().stream().filter(it -> nowMs - it > link.leastRoundTripMs()).count();
+      }
+    }
+    return answers;
   }
 
   private int readsFrom(int source) {

@@ -7,6 +7,8 @@ import dev.baton.core.peer.ClusterLink;
 import dev.baton.core.peer.Link;
 import dev.baton.core.peer.WayQueue;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,10 +24,14 @@ final class CopyLinks {
   /** A holder's round trips count for this long after it was last wanted. */
   private static final long WANTED_FOR_MS = 2_000;
 
+  /** A copy whose rate has held nothing back for this long leaves it to the other nodes. */
+  private static final long ENDED_AFTER_MS = 300;
+
   private static final class Way {
     final SpareRate rate;
     final BackgroundPacer pacer;
     final BackgroundPacer.Flow flow;
+    final FellowCopiers fellows = new FellowCopiers();
 
     /** By holder. */
     final Map<Integer, Long> wantedAtMs = new TreeMap<>();
@@ -84,7 +90,9 @@ final class CopyLinks {
   /** An answer from near keeps its first rate, so large ones make the feedback slower. */
   void onInterval(long answerBytes) {
     long nowMs = host.scheduler().nowMs();
-    for (Way way : ways.values()) {
+    long distantRate = 0;
+    for (Map.Entry<String, Way> entry : ways.entrySet()) {
+      Way way = entry.getValue();
       way.wantedAtMs.values().removeIf(atMs -> nowMs - atMs > WANTED_FOR_MS);
       // Asking whether a holder is silent keeps its heartbeats coming.
       Stream<Link> links =
@@ -95,6 +103,38 @@ final class CopyLinks {
       boolean isFar = way.wantedAtMs.keySet().stream().anyMatch(host.peers().clusterLinks()::isFar);
       long answerMs = isFar ? 0 : (long) Math.min(answerBytes / way.flow.bytesIn(1), MAX_ANSWER_MS);
       way.pacer.onInterval(queue.percent(), queue.feedbackMs() + answerMs / 2, 0);
+      ClusterLink link = host.peers().clusterLinks().between(host.cluster(), entry.getKey());
+      if (link != null && link.isDistant()) {
+        boolean isCopying = way.pacer.wasHeldBackWithin(ENDED_AFTER_MS);
+        way.rate.setBytesPerSecond(
+            way.fellows.adjust(way.rate.bytesPerSecond(), isCopying, ratesOfFellows()));
+        distantRate += isCopying ? (long) way.rate.bytesPerSecond() : 0;
+      }
+    }
+    publish(distantRate);
+  }
+
+  private Map<Integer, Long> ratesOfFellows() {
+    var rates = new HashMap<Integer, Long>();
+    for (NodeInfo node : host.directory().nodesOf(host.cluster())) {
+      NodeState state = host.directory().nodeState(node.getId());
+      if (node.getId() != host.node()
+          && state != null
+          && state.getDistantCopyBytesPerSecond() > 0) {
+        rates.put(node.getId(), state.getDistantCopyBytesPerSecond());
+      }
+    }
+    return rates;
+  }
+
+  private void publish(long distantRate) {
+    NodeState state = host.directory().nodeState();
+    long before = state.getDistantCopyBytesPerSecond();
+    if (distantRate != before) {
+      host.directory().setNodeState(state.toBuilder().setDistantCopyBytesPerSecond(distantRate));
+      if (distantRate == 0 || before == 0) {
+        host.peers().announceNodeState();
+      }
     }
   }
 

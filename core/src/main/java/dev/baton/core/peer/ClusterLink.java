@@ -95,7 +95,7 @@ public final class ClusterLink {
   }
 
   /** With no queue. Zero until it has been timed. */
-  long leastRoundTripMs() {
+  public long leastRoundTripMs() {
     return leastRoundTripMs;
   }
 

@@ -61,7 +61,10 @@ class RegionStoriesTest extends OperatorStories {
     assertThat(rateTo(NEW, 10_000)).isBetween(LIMIT * 85L / 100, LIMIT * 11L / 10);
   }
 
-  /** A batch is seconds on its way, in which its reader asks for nothing. This link counts no headers, so it gets no tenth more. */
+  /**
+   * A batch is seconds on its way, in which its reader asks for nothing. This link counts no
+   * headers, so it gets no tenth more.
+   */
   @ParameterizedTest
   @ValueSource(ints = {6_000, 8_000, 10_000})
   void theLimitHoldsWhileLargeBatchesCrossAndASourceIsKilled(int killAtMs) {
@@ -72,7 +75,9 @@ class RegionStoriesTest extends OperatorStories {
       scenario.runUntil("an answer", () -> unanswered == 0);
     }
     start(move(limit, false));
-    realm.timeline().afterMs(killAtMs, scenario.leader(new PartitionId(partition.topic(), 1))::kill);
+    realm
+        .timeline()
+        .afterMs(killAtMs, scenario.leader(new PartitionId(partition.topic(), 1))::kill);
 
     long[] rates = LongStream.range(0, 25).map(_ -> rateTo(NEW, 1_000)).toArray();
     for (int from = 0; from + 10 <= rates.length; from++) {

@@ -30,7 +30,7 @@ class ShortOfRoomTest {
           + SMALL
           + " --new 4 --rate 75000 --disk 460 --history 1500 --seconds 20 --move-limit 20";
   private static final String NARROW_LINK =
-      "narrow-link --link 10 --rate 330 --history 20 --seconds 12 --move-limit 80";
+      "narrow-link --link 10 --rate 330 --history 20 --seconds 12 --move-limit 40";
   private static final String KILL =
       "away --ample --old 12 --new 0 --partitions 4800 --rate 5000 --history 0 --warm-up 5 --seconds 7";
 
@@ -71,14 +71,6 @@ class ShortOfRoomTest {
   @Test
   void backgroundWorkYields() {
     assertHoldsForAFewSeeds(Property.BACKGROUND_YIELDS, NARROW_LINK);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the start tries the link for 5 s, and the copy overshoots before it finds its rate",
-      withExceptions = AssertionError.class)
-  void aMoveOverANarrowLinkEndsInFortySeconds() {
-    assertHoldsForAFewSeeds(Property.BACKGROUND_YIELDS, NARROW_LINK + " --move-limit 40");
   }
 
   @Test
