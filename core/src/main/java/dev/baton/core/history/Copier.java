@@ -409,6 +409,8 @@ final class Copier {
             .setUrgent(isUrgent)
             .setBytesPerSecond(
                 isUrgent ? 0 : isFar ? Math.ceilDiv(rate, answersFromFar() + 1) : rate),
+        // Part of an answer may have crossed before its holder was lost.
+        waitedMs -> limit.spend((long) Math.min(deposit, rate / 1000.0 * waitedMs)),
         batches -> {
           reads.remove(beganAtMs);
           if (reads.isEmpty()) {

@@ -183,15 +183,32 @@ public final class HistoryPeers {
         done);
   }
 
-  /** The same from these holders, for a caller that keeps within the link's limit by itself. */
+  /**
+   * The same from these holders, for a caller that keeps within the link's limit by itself.
+   *
+   * @param onNothing told how long each holder took that gave nothing
+   */
   void fetchPacked(
       List<Integer> holders,
       PartitionId key,
       TransferRequest.Builder request,
+      LongConsumer onNothing,
       Consumer<PackedBatches> done) {
     askInTurn(
         holders.iterator(),
-        (node, answer) -> transfer(node, key, request, answer),
+        (node, answer) -> {
+          long askedAtMs = host.scheduler().nowMs();
+          transfer(
+              node,
+              key,
+              request,
+              batches -> {
+                if (batches.isEmpty()) {
+                  onNothing.accept(host.scheduler().nowMs() - askedAtMs);
+                }
+                answer.accept(batches);
+              });
+        },
         batches -> !batches.isEmpty(),
         NO_BATCHES,
         done);
