@@ -70,3 +70,8 @@ With 60% taken it shed nothing and they waited 4.4 s, since peers that had latel
 The model's way back ends either way, and no process on one machine loses its network's cores. Does it now end on real machines, and what does it wait for?
 Twelve sources, of which two are made weak, are the fewest at which most partitions have no weak standby.
 [It ended, and showed two more bugs](the-way-back.md), for 57 core-hours.
+
+## The timetable on 0.12.0
+
+**Questions.** The upgrade has changed, and has only run in the model since. Does it end on a real network, and does a tenth keep 3 s at the reference rate for a node, 150,000 a second on six sources?
+If so, the full size runs the whole timetable at 900,000, which no smaller realm can stand for: its way back, faults, `retire` and upgrade have never ended there. Last, does it carry 1,500,000?
