@@ -410,7 +410,7 @@ final class Copier {
             .setBytesPerSecond(
                 isUrgent ? 0 : isFar ? Math.ceilDiv(rate, answersFromFar() + 1) : rate),
         // Part of an answer may have crossed before its holder was lost.
-        waitedMs -> limit.spend((long) Math.min(deposit, rate / 1000.0 * waitedMs)),
+        waitedMs -> limit.spend(Math.min(deposit, (long) (rate / 1000.0 * waitedMs))),
         batches -> {
           reads.remove(beganAtMs);
           if (reads.isEmpty()) {
