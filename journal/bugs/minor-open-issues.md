@@ -69,7 +69,6 @@ These are open, but too rare or too small for [the known issues](../../docs/know
 | A cut meets Sarama before 1.50, or an idempotent producer that Kafka has forgotten and that reconnects | A send can fail. kafkajs, Sarama and kafka-go groups also rejoin, and wait up to 10 s | Send again |
 | An admin client adds partitions in mid-wave, deletes records at `move back`, or creates a topic just after `retire` | In one run each of these calls failed, which was not traced | Repeat the call later |
 | Too few of Kafka's replicas are up on the way back | The partition takes no writes | Start them |
-| A coordinator pauses as it joins a group on Kafka, for over an hour or until the realm has stopped | Its member `baton-fence` can stay there for 30 minutes | Remove that static member |
 
 ## Libraries
 
