@@ -14,19 +14,21 @@ seconds_since() { calc "($EPOCHREALTIME - $1) * 10 | round / 10"; }
 # sleep_until SECONDS: counted from `begin`.
 sleep_until() { sleep "$(calc "[$began + $1 - $EPOCHREALTIME, 0] | max * 1000 | round / 1000")"; }
 
+# kill_tree PID [SPARED_PIDS]
 kill_tree() {
   local child
+  ! grep -qx "$1" <<<"${2:-}" || return 0
   kill -STOP "$1" 2>/dev/null || return 0
-  for child in $(pgrep -P "$1"); do kill_tree "$child"; done
+  for child in $(pgrep -P "$1"); do kill_tree "$child" "${2:-}"; done
   disown "$1" 2>/dev/null || true # Or bash would announce its death.
   kill -KILL "$1"
 }
 
-# await_exit PID SECONDS: kills it and fails if it takes longer.
+# await_exit PID SECONDS: kills it and fails if it takes longer. Servers that it has restarted live on.
 await_exit() {
   local deadline=$((SECONDS + $2))
   while kill -0 "$1" 2>/dev/null; do
-    ((SECONDS < deadline)) || { kill_tree "$1" && return 1; }
+    ((SECONDS < deadline)) || { kill_tree "$1" "$(server_pids)" && return 1; }
     sleep 0.1
   done
 }
