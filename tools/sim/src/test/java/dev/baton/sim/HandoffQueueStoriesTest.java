@@ -150,6 +150,22 @@ class HandoffQueueStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aNodeThatLeadsNothingIsGivenItsShareGently() {
+    start(3, 0, 900);
+    Machine back = realm.machines().getLast();
+    drain(back);
+    awaitSafeToStop(back);
+
+    order((core, done) -> core.undrain(ids(back), done));
+    scenario.runUntil("leads are returning", () -> leadsOf(back) > 0);
+    scenario.runFor(1_000);
+
+    assertThat(leadsOf(back)).isLessThan(50);
+    scenario.runFor(15_000);
+    assertThat(leadsOf(back)).isGreaterThan(250);
+  }
+
+  @Test
   void aNodeWithManySeatsKeepsThemThroughARestartButNotForGood() {
     start(Layout.wide(6, 0), 2_000);
     Machine away = realm.cluster(OLD).getLast();

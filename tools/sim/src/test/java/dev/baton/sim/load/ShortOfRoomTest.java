@@ -54,7 +54,8 @@ class ShortOfRoomTest {
 
   @Test
   @ExpectedToFail(
-      value = "a full disk's node holds back only its own producers",
+      value =
+          "the peak is a burst that the store's buffer takes, and the rate swings with checkpoints",
       withExceptions = AssertionError.class)
   void goodputNeverFalls() {
     assertHoldsForAFewSeeds(Property.GOODPUT_NEVER_FALLS, SURGE);
@@ -62,7 +63,7 @@ class ShortOfRoomTest {
 
   @Test
   @ExpectedToFail(
-      value = "the node that is furthest behind gets what the others leave",
+      value = "the backlog is served at the disks' rate, which is below that of the best 5 s",
       withExceptions = AssertionError.class)
   void aCollapseDoesNotLast() {
     assertHoldsForAFewSeeds(Property.NO_LASTING_COLLAPSE, SURGE);
