@@ -12,7 +12,7 @@ and Baton **fronts** each partition until its cut. This entry has a partition's 
 | The cut | Nobody, for 1.5 s at most | Holds new batches, awaits the forwarded ones, imports to Kafka's end and logs `Adopt` |
 | Held (`ADOPTED`) | Baton | Writes each committed batch back, and reads Kafka to see what it has |
 | The return | Nobody, for 1.5 s at most | Holds new batches, waits until Kafka has all, and logs `Return`. The partition is fronted again |
-| Released | Baton | No longer speaks to Kafka |
+| Released | Baton | Only looks for direct writes, until Kafka is retired |
 
 A cut or a return is one entry. Until that is proposed, it exists only in the leader's memory, so a crash or a handoff simply ends it.
 
@@ -24,7 +24,7 @@ A cut or a return is one entry. Until that is proposed, it exists only in the le
 2. Leader B imports to Kafka's end, offset 100, and logs `Adopt`. It gives offset 100 to another batch.
 3. The first batch arrives, and Kafka tells A "offset 100". Had A passed that on, the batch would be lost.
 
-Its producer retries at B, and it is stored once. The way back is lost, and a group that has read on in Kafka reads again from there (rule 5). A new leader waits 2 s before a cut, to make that rare.
+Its producer retries at B, and it is stored once. The way back is lost, and a group that has read on in Kafka reads again from there (rule 5). From feature level 14 on, [the cut waits for such a batch](kafkas-end.md).
 
 **2. A batch is forwarded only when its predecessor is stored in Kafka, and one of a producer at a time.** Kafka takes any sequence from a producer that it does not know.
 
@@ -40,7 +40,7 @@ When its own term ends, it passes that batch to the next leader, as any idempote
 **4. The fence precedes the cut.** A batch is **direct** unless the leader awaits it. In a term's first 25 s, one with a producer id from Baton counts as the last leader's. The route says whether the copy has been **quiet**, with no direct batch for a while.
 Once a whole topic is, the mover has others' rights to write it removed, and then wishes for the cut. `Adopt` needs that wish, a quiet copy and no open transaction.
 
-**5. Kafka is read until the release.** Any batch there that was not written back to that offset logs `Diverge`, which ends the way back. If it is direct, Baton lacks acknowledged records, and the route says so.
+**5. Kafka is read [until it is retired](kafkas-end.md).** Any batch there that was not written back to that offset logs `Diverge`, which ends the way back. If it is direct, Baton lacks acknowledged records, and the route says so.
 The entry also says how far the logs are the same. [No commit above that changes sides](fencing-a-source.md#groups).
 
 **6. Writing back keeps offsets.** All batches that have come during one round trip are merged into one, under the producer id in `Adopt`. Its sequence is its distance from the cut, so every leader numbers it alike,
@@ -98,8 +98,8 @@ The patches `front-*` and `write-back-*` in `tools/sim/mutants` each leave a rul
 
 ## What is missing
 
-- While a partition is fronted, an idempotent producer gets one batch to Kafka for each round trip. All others together get 256 KiB for each round trip and commit.
-- Kafka does not know the producers of held batches. One that turns to Kafka with a retry in flight stores it twice, so applications must restart.
+- While a partition is fronted, an idempotent producer gets one batch to Kafka for each commit and round trip. All others together get 256 KiB for each round trip and commit.
+- Kafka does not know the producers of held batches. One that turns to Kafka with a retry in flight stores it twice, so applications [must restart](kafkas-end.md#what-no-client-can-do).
 - A forwarded batch that Kafka lets expire before it is imported is never acknowledged.
 - While fronted, a fetch from beyond Kafka's end waits, and is called out of range only after the cut.
 

@@ -172,7 +172,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A paused move halted an upgrade of its target](paused-move-halts-upgrade.md)
 - [A paused move left the target's own records unrepaired](paused-move-left-new-records-unrepaired.md)
 - [A paused move never made up for a lost source disk](pause-stops-repair-after-restart.md)
-- [A plain batch overtook earlier ones when its leader lost the lead and got it back](plain-batch-overtakes-at-returned-leader.md)
+- [A plain batch overtook earlier ones after two handoffs in a row](plain-batch-overtakes-at-returned-leader.md)
 - [A plain batch with another producer's id shut that producer out](borrowed-id-fences-other-producer.md)
 - [A plan named one of three applications at risk](plan-names-one-producer.md)
 - [A planned move doubled the messages of a paused kafka-python producer](paused-kafka-python-doubles-in-move.md)

@@ -129,7 +129,6 @@ Many have a test that is marked `@ExpectedToFail`.
 - [A copy that broke after part of its topic was released blocked `retire` for good](partial-release-strands-broken-copy.md)
 - [Deleting a held topic on Kafka erased its commits on Baton](deletion-on-kafka-erases-commits.md)
 - [A group skipped records when its commit crossed to a log that differed](commit-crosses-differing-logs.md)
-- [A plain batch overtook earlier ones when its leader lost the lead and got it back](plain-batch-overtakes-at-returned-leader.md)
 - [Changes of ACLs that met the fence were lost](acl-change-meets-the-fence.md)
 - [A drain made kafkajs report success for dropped messages](W6-kafkajs-drain.md)
 - [A change that the network held back undid later ones](held-back-change.md)
