@@ -53,7 +53,7 @@ public interface SourceKafka {
   /**
    * The partition's present leader does not have that epoch at that offset, or ends before it.
    *
-   * @param keptTo it has kept all before this offset, which is zero if Kafka does not tell
+   * @param keptTo where that epoch now ends, or zero if Kafka does not tell
    */
   record Truncated(long keptTo) implements Fetched {}
 

@@ -209,7 +209,8 @@ final class WriteBack {
   private void onTruncated(long keptTo) {
     if (partition.upstream().getDiverged()) {
       checkedEpoch = Math.max(checkedEpoch, found.getLastEpoch());
-      advance(found.toBuilder().setOffset(keptTo).setLastEpoch(-1).build());
+      int lastEpoch = keptTo > 0 ? found.getLastEpoch() : -1;
+      advance(found.toBuilder().setOffset(keptTo).setLastEpoch(lastEpoch).build());
     } else {
       logPosition(found);
       endWayBack(

@@ -2,6 +2,7 @@ package dev.baton.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
@@ -161,11 +162,14 @@ class KafkasEndStoriesTest extends FrontStories {
     assertLacksDirectWrite();
   }
 
-  @Test
-  void aDirectWriteInThePlaceOfWhatKafkaHasLostIsNoticed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDirectWriteInThePlaceOfWhatKafkaHasLostIsNoticed(boolean isSecondLoss) {
     front(Map.of());
     cut();
-    writeBack(2);
+    writeBack(isSecondLoss ? 3 : 2);
+    log.electUncleanly(5);
+    scenario.runFor(2_000);
     kafka.serveFetches(false);
     log.electUncleanly(4);
     scenario.runFor(10);
@@ -174,7 +178,11 @@ class KafkasEndStoriesTest extends FrontStories {
     scenario.runFor(100);
     assertThat(log.committed()).hasSize(5);
     assertThat(readKafka().getStatus()).isEqualTo(Status.NOT_YET);
-    assertThat(compare().getStatus()).isEqualTo(Status.NOT_YET);
+    assertThat(compare())
+        .isEqualTo(
+            isSecondLoss
+                ? Reply.newBuilder().setSameTo(log.committed().get(3).end()).build()
+                : Replies.of(Status.NOT_YET, "its leader has not read Kafka's log to the end"));
 
     kafka.serveFetches(true);
     scenario.runFor(2_000);
