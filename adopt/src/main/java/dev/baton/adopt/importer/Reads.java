@@ -201,15 +201,15 @@ final class Reads {
     if (read.offset < start) {
       return new Batches(List.of(), start, end);
     }
-    return read.offset > end ? truncatedIfSure(read, 0) : OUT_OF_RANGE;
+    return read.offset > end ? truncatedIfSure(read, Truncated.UNTOLD) : OUT_OF_RANGE;
   }
 
   /**
    * A deposed leader lacks later records too, and this node may not have heard of its successor.
    */
-  private static Fetched truncatedIfSure(Read read, long keptTo) {
+  private static Fetched truncatedIfSure(Read read, Truncated found) {
     return read.lastEpoch >= 0 && read.partition.leaderEpoch() >= read.lastEpoch
-        ? new Truncated(keptTo)
+        ? found
         : new Failed("Kafka's leader may be a former one, and lacks what was copied");
   }
 
@@ -269,9 +269,8 @@ final class Reads {
     if (part.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
       return OUT_OF_RANGE;
     } else if (FetchResponse.isDivergingEpoch(part)) {
-      // Baton does not know where an earlier epoch ended in what it has read.
       var kept = part.divergingEpoch();
-      return truncatedIfSure(read, kept.epoch() == read.lastEpoch ? kept.endOffset() : 0);
+      return truncatedIfSure(read, new Truncated(kept.epoch(), kept.endOffset()));
     }
     try {
       Errors.forCode(part.errorCode()).maybeThrow();

@@ -53,9 +53,12 @@ public interface SourceKafka {
   /**
    * The partition's present leader does not have that epoch at that offset, or ends before it.
    *
-   * @param keptTo where that epoch now ends, or zero if Kafka does not tell
+   * @param epoch the last that it has, up to that one
+   * @param endOffset where this ends in its log
    */
-  record Truncated(long keptTo) implements Fetched {}
+  record Truncated(int epoch, long endOffset) implements Fetched {
+    public static final Truncated UNTOLD = new Truncated(-1, 0);
+  }
 
   record End(long offset) implements Measured {}
 

@@ -106,7 +106,7 @@ public final class FeatureLevel {
   /** Shards keep copies of the offsets of groups that are still on a Kafka. */
   public static final int OFFSET_BACKUPS = 14;
 
-  /** A fronted partition logs each batch before it forwards it to Kafka. */
+  /** A fronted partition logs each batch before it forwards it, and the epoch of a difference. */
   public static final int LOGGED_FORWARDS = 14;
 
   public static final int LATEST = 14;

@@ -38,6 +38,7 @@ final class FrontCopy {
   private final OffsetWaits waits;
   private final LastingFailure failure;
   private final Forwarder forwarder;
+  private final KafkaEpochs epochs;
   private final long startedMs;
   private boolean stopped;
 
@@ -69,6 +70,7 @@ final class FrontCopy {
     waits = new OffsetWaits(partition, () -> partition.data().copiedTo(), this::lastEpoch);
     failure = new LastingFailure(partition.scheduler());
     forwarder = new Forwarder(partition, data, waits);
+    epochs = new KafkaEpochs(partition.data().copiedTo(), lastEpoch());
     isNear = partition.upstream().getCaughtUp();
     startedMs = node.nowMs();
     directAtMs = startedMs;
@@ -167,12 +169,11 @@ final class FrontCopy {
               failure.onFailed(failed.cause());
               then.run();
             }
-            case Truncated(long keptTo) ->
-                partition.diverge(
-                    "Kafka has lost records that were copied, before offset " + from,
-                    keptTo,
-                    false,
-                    then);
+            case Truncated theirs -> {
+              Truncated kept = epochs.keptOf(theirs);
+              String fault = "Kafka has lost records that were copied, before offset " + from;
+              partition.diverge(fault, kept.endOffset(), kept.epoch(), false, then);
+            }
           }
         });
   }
@@ -200,6 +201,7 @@ final class FrontCopy {
         reply -> {
           node.fetched.giveBack(bytes);
           if (Replies.isOk(reply)) {
+            epochs.onRead(entry.getBatchesList());
             forwarder.onImported(entry.getBatchesList());
             onLevelWith(got);
             waits.onAdvanced();

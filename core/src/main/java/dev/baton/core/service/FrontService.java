@@ -212,6 +212,9 @@ final class FrontService implements Service {
 
   private int kafkaEpoch() {
     ImportState copy = partition.data().imports();
+    if (copy.hasSameEpoch()) {
+      return copy.getSameEpoch();
+    }
     return copy.hasWrittenBack() ? copy.getWrittenBack().getLastEpoch() : Adoptions.lastEpoch(copy);
   }
 

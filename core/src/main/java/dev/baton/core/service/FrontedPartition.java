@@ -82,9 +82,12 @@ record FrontedPartition(Fronts node, Replica replica, Leadership term, UpstreamS
     }
   }
 
-  void diverge(String fault, long sameTo, boolean isDirect, Runnable then) {
+  void diverge(String fault, long sameTo, int sameEpoch, boolean isDirect, Runnable then) {
     var found =
         FrontChange.Diverge.newBuilder().setFault(fault).setSameTo(sameTo).setDirect(isDirect);
+    if (node.logsForwards()) {
+      found.setSameEpoch(sameEpoch);
+    }
     log(FrontChange.newBuilder().setDiverge(found), then);
   }
 }

@@ -11,6 +11,7 @@ import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.FrontChange;
 import dev.baton.core.proto.Import;
 import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.NodeState;
@@ -110,7 +111,8 @@ record UpstreamSteps(
   }
 
   private int levelOf(UpstreamChange change) {
-    if (change.getFront().hasForward() || change.getFront().hasDropForwarded()) {
+    FrontChange step = change.getFront();
+    if (step.hasForward() || step.hasDropForwarded() || step.getDiverge().hasSameEpoch()) {
       return FeatureLevel.LOGGED_FORWARDS;
     }
     return replica.route().getUpstream().getFronted()

@@ -35,6 +35,7 @@ final class WriteBack {
   private final OffsetWaits waits;
   private final LastingFailure failure;
   private final BackWriter writer;
+  private final KafkaEpochs epochs;
   private WrittenBack found;
 
   /** After a truncation: the batches of Kafka's leader epochs up to this one have been read. */
@@ -54,6 +55,7 @@ final class WriteBack {
     this.node = partition.node();
     this.onRound = onRound;
     found = partition.data().imports().getWrittenBack();
+    epochs = new KafkaEpochs(found.getOffset(), found.getLastEpoch());
     waits = new OffsetWaits(partition, () -> found.getOffset(), () -> found.getLastEpoch());
     failure = new LastingFailure(partition.scheduler());
     writer = new BackWriter(partition, waits, () -> found.getOffset());
@@ -149,7 +151,7 @@ final class WriteBack {
               failure.onFailed(failed.cause());
               review();
             }
-            case Truncated(long keptTo) -> onTruncated(keptTo);
+            case Truncated theirs -> onTruncated(epochs.keptOf(theirs));
           }
         });
   }
@@ -160,6 +162,7 @@ final class WriteBack {
     long from = found.getOffset();
     List<KafkaBatch> theirs =
         got.batches().stream().filter(it -> Adoptions.endOf(it) > from).toList();
+    epochs.onRead(theirs);
     WrittenBack next =
         theirs.isEmpty() && got.logStartOffset() > from
             ? found.toBuilder().setOffset(got.logStartOffset()).setLastEpoch(-1).build()
@@ -206,16 +209,14 @@ final class WriteBack {
   }
 
   /** A direct write may have taken the place of what Kafka has lost, so that is read again. */
-  private void onTruncated(long keptTo) {
+  private void onTruncated(Truncated kept) {
+    WrittenBack same =
+        found.toBuilder().setOffset(kept.endOffset()).setLastEpoch(kept.epoch()).build();
     if (partition.upstream().getDiverged()) {
       checkedEpoch = Math.max(checkedEpoch, found.getLastEpoch());
-      int lastEpoch = keptTo > 0 ? found.getLastEpoch() : -1;
-      advance(found.toBuilder().setOffset(keptTo).setLastEpoch(lastEpoch).build());
+      advance(same);
     } else {
-      logPosition(found);
-      endWayBack(
-          "Kafka has lost records before offset " + found.getOffset(),
-          found.toBuilder().setOffset(keptTo).build());
+      endWayBack("Kafka has lost records before offset " + found.getOffset(), same);
     }
   }
 
@@ -223,11 +224,11 @@ final class WriteBack {
     diverge(cause + ", so the partition cannot go back", same, false);
   }
 
-  /** The logged position keeps the epoch that shows whether Kafka later loses more. */
+  /** Below feature level 14, the logged position's epoch shows whether Kafka later loses more. */
   private void diverge(String fault, WrittenBack same, boolean isDirect) {
     writer.stop();
     logPosition(same);
-    partition.diverge(fault, same.getOffset(), isDirect, this::review);
+    partition.diverge(fault, same.getOffset(), same.getLastEpoch(), isDirect, this::review);
   }
 
   private boolean isWrittenBack() {

@@ -173,7 +173,9 @@ record FrontFold(Route.Builder route, DataContent data, ImportFold imports) {
       return OVERTAKEN;
     }
     if (!data.imports().hasSameTo()) {
-      data.setImports(data.imports().toBuilder().setSameTo(found.getSameTo()).build());
+      ImportState.Builder next = data.imports().toBuilder().setSameTo(found.getSameTo());
+      data.setImports(
+          (found.hasSameEpoch() ? next.setSameEpoch(found.getSameEpoch()) : next).build());
     }
     upstream().clearCaughtUp().setFault(found.getFault());
     return Replies.OK;

@@ -220,6 +220,25 @@ class KafkasEndStoriesTest extends FrontStories {
     assertThat(compare().getSameTo()).isEqualTo(log.committed().get(3).end());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUncleanElectionThatTakesAWholeEpochLowersCommitsOnlyToItsStart(boolean isCut) {
+    front(Map.of());
+    scenario.runFor(8_000);
+    if (isCut) {
+      cut();
+    }
+    writeBack(1);
+    log.failOver(1);
+    send(1);
+    scenario.runFor(1_000);
+
+    log.electUncleanly(4);
+    scenario.runUntil("it is noticed", () -> !upstream().getFault().isEmpty());
+
+    assertThat(compare().getSameTo()).isEqualTo(log.committed().get(3).end());
+  }
+
   @Test
   void aCommitThatGoesToKafkaIsGivenKafkasEpoch() {
     front(Map.of());

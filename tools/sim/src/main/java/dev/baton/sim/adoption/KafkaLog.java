@@ -240,7 +240,9 @@ public final class KafkaLog {
         lastEpoch >= 0
             && log.stream().anyMatch(it -> it.epoch() > lastEpoch && it.offset() < offset);
     if (offset > logEnd() || hasDiverged) {
-      return new Truncated(keptOf(lastEpoch));
+      int kept =
+          log.stream().mapToInt(Stamped::epoch).filter(it -> it <= lastEpoch).max().orElse(-1);
+      return new Truncated(kept, keptOf(kept));
     }
     List<KafkaBatch> batches =
         log.stream()
