@@ -19,7 +19,7 @@ def costs($before; $after; $other; $hz):
   | def gains($kind): ($before | numbers_of($kind)) as $was | $after | numbers_of($kind) | with_entries(.value -= ($was[.key] // 0));
     gains("time").all as $seconds
   | def rate($kind): (gains($kind) | add // 0) / $seconds;
-    (1e6 / $hz / $seconds) as $tick_us | gains("system") as $system
+    (1e6 / $hz / $seconds) as $tick_us | gains("system") as $system | gains("waited") as $waited
   | {
       report: .,
       cpuUs: (rate("process") * 1e6 / $hz),
@@ -28,7 +28,8 @@ def costs($before; $after; $other; $hz):
             name: ($after.name[.[0].key][0] // "other" | thread_group),
             userUs: (map(.value) | add * $tick_us),
             systemUs: (map($system[.key]) | add * $tick_us),
-            busiest: (map(.value + $system[.key]) | max * $tick_us / 1e6)
+            busiest: (map(.value + $system[.key]) | max * $tick_us / 1e6),
+            waited: (map($waited[.key] // 0) | max / 1e9 / $seconds)
           })
         | sort_by(-.userUs - .systemUs)),
       allocated: (rate("allocated") * $seconds / gains("time").allocations),
@@ -57,7 +58,7 @@ def message_costs:
   | def each($n): . / $rate | digits($n);
     def counted: (. // 0) / $report.timedSeconds | each(2);
   "For a message: server CPU \(.cpuUs | each(1)) µs (\(.cpuUs / 1e6 | digits(2)) cores), \(.allocated | each(0)) bytes allocated, \(if .calls then .calls | each(2) else "uncounted" end) system calls, \(.packets | each(2)) packets\(if .peerPackets > 0 then " (\(.peerPackets | each(3)) between peers)" else "" end), \($report.counts.produceRequests | counted) produce requests, \($report.counts.fetches | counted) fetches, \($report.latency.commit.count | counted) commits",
-  "  Threads, user + system µs (busiest's share of a core): \([.threads[:9][] | select(.userUs + .systemUs >= $rate / 10) | "\(.name[:24]) \(.userUs | each(1)) + \(.systemUs | each(1)) (\(.busiest * 100 | round)%)"] | join(", "))",
+  "  Threads, user + system µs (most time on a core + waiting for one): \([.threads[:9][] | select(.userUs + .systemUs >= $rate / 10) | "\(.name[:24]) \(.userUs | each(1)) + \(.systemUs | each(1)) (\(.busiest * 100 | round) + \(.waited * 100 | round)%)"] | join(", "))",
   "  \(disk_costs($rate; 0))",
   "  Longest pause \(.pauses | max // 0 | ms) ms, of \(.pauses | length)"
     + (.turns | to_entries | if length > 0 then "; longest turn in ms: \(map("\(.key) \(.value * 1000 | ms)") | join(", "))" else "" end)

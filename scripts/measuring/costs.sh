@@ -52,7 +52,7 @@ allocations() {
   }'
 }
 
-# CPU is in clock ticks. Packets are all that this host's TCP sent, for the load too.
+# CPU is in clock ticks, and waits for a core in ns. Packets are all that this host's TCP sent, for the load too.
 counters() {
   local pid
   echo "time all $EPOCHREALTIME"
@@ -65,6 +65,7 @@ counters() {
     sed 's/ (.*)//' "/proc/$pid/stat" | awk '{print "process", $1, $13 + $14}'
     { cat "/proc/$pid"/task/*/stat 2>/dev/null || true; } | sed 's/ (.*)//' |
       awk '{print "user", $1, $13; print "system", $1, $14}'
+    { grep -Hs . "/proc/$pid"/task/*/schedstat || true; } | awk -F'[/ ]' '{print "waited", $5, $7}'
   done
 }
 
