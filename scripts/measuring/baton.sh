@@ -67,8 +67,9 @@ admin() {
   done
 }
 
+# await_status FILTER [SECONDS]
 await_status() {
-  local deadline=$((SECONDS + 180))
+  local deadline=$((SECONDS + ${2:-180}))
   until [[ $(admin /v1/status | jq "$1") == true ]]; do
     ((SECONDS < deadline)) || fail "gave up waiting for $1: $(admin /v1/status | jq -c '.problems[:2]')"
     sleep 0.2
