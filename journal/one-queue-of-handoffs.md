@@ -27,7 +27,7 @@ That doubles its load in about 3 s, and needs no state: a warm node goes on at f
 **Should leaders run ahead of the copy?** With 80 TB it takes hours, and only a lead that goes relieves a source's loop. But a half-moved partition is stored twice.
 So leaders run ahead while the target has half of its disk and link spare, or while the source's loop or link is nearly full. They do not while the source is short of disk alone, as only a release relieves that.
 
-**When to replace a dead member** (`Repairer.REPLACE_AFTER_MS`).
+**When to replace a dead member** (`Repairer`).
 
 | | 3 s | 60 s |
 |---|---|---|
@@ -35,7 +35,7 @@ So leaders run ahead while the target has half of its disk and link spare, or wh
 | `kills`, two seeds | 4.3, 1.7 | 4.3, 1.7 |
 | A second member dies 10 s after the first | Writes go on within 3 s | They had not resumed when the story gave up |
 
-It stays at 3 s. The worst waits come before either time, and a stand-in copies nothing, so a minute saves only handoffs. The 4.3 s were a producer's, which knew no leader and then dialled, and were not traced.
+It stayed at 3 s, and has since [grown with a node's seats](waiting-for-a-restart.md). The worst waits come before either time, and a stand-in copies nothing, so a minute saves only handoffs. The 4.3 s were a producer's, which knew no leader and then dialled, and were not traced.
 
 **A partition that is due to move** goes first once a member is down, and a plan that is under way needs no repair. The source does not hold its repair back for the move, as that would lengthen the time at risk.
 
