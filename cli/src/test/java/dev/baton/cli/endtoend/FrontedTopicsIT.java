@@ -172,11 +172,10 @@ class FrontedTopicsIT {
           "the other leads",
           () -> {
             var options = new ElectLeadersOptions().timeoutMs(2_000);
-            orNull(
-                kafka
-                    .admin()
-                    .electLeaders(ElectionType.UNCLEAN, Set.of(FIRST), options)
-                    .partitions());
+            // One client would keep asking the broker that was frozen, if it was the controller.
+            try (Admin fresh = Admin.create(fronted.client("admin", kafka.address(2)))) {
+              orNull(fresh.electLeaders(ElectionType.UNCLEAN, Set.of(FIRST), options).partitions());
+            }
             return seenBy(1).leaderId() == 1;
           });
       kafka.startStopped();
