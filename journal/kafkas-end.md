@@ -27,7 +27,8 @@ Hence any batch on Kafka after the cut that Baton neither wrote back nor has is 
 **E4. The release, the report and `retire` ask every leader for a proof** (`KafkaEnds`). It finds Kafka's end, reads to there, asks whether Kafka still has the last epoch that it read, and confirms its own lead.
 A direct write is a refusal that names the partition and the offset. No answer is "not yet". A topic that Kafka has deleted holds nothing. `--accept health` skips the proof.
 
-**E5. Each comparison for a commit asks Kafka whether it still has what was the same.** The position that is logged before `Diverge` has the epoch for that.
+**E5. Each comparison for a commit asks Kafka whether it still has what was the same.** `Diverge` logs the epoch for that.
+If Kafka has lost a whole epoch, as is usual with ZooKeeper, the logs are the same to where the one before ends on both sides (`KafkaEpochs`). Commits that go to Kafka carry its epoch, so that consumers notice a later election.
 
 ## Options for a batch that is on its way
 
@@ -64,6 +65,7 @@ This shows a limit on the rate, and no more: slow partitions could be written ba
 and fail if any forwarded batch comes after a cut. The three stories of late batches in `FrontStoriesTest` run at level 13, where those still happen.
 
 `FrontedWritesIT` has a hidden record, a dead leader's batch and a write after the release, on real brokers.
+Those passed once each on Kafka 2.8.2 and 4.4.0. The bench's worst wait through two cuts, a return and the release was 1.2 s on 4.4.0, in one run on four cores of a busy host. The cost of E2 was not measured by itself.
 
 ## Wrong guesses
 
@@ -73,4 +75,6 @@ and fail if any forwarded batch comes after a cut. The three stories of late bat
 ## What is missing
 
 - A broken copy is made afresh only by leaving Baton, since the commits of groups on Baton lie in the topic that would be deleted.
+- A leader knows only the epochs that it has read in its own term. If Kafka loses an earlier one whole, groups read the partition again from its start.
+- Followers' logged batches are not part of the plan of memory.
 - The proof was not timed with thousands of partitions.

@@ -11,7 +11,7 @@ The commit is lowered to that offset, but not below the log's start, where a con
 
 A commit that goes to Kafka carries Kafka's epoch of the last copied batch, by which its consumer notices a later unclean election.
 
-**Cost.** Such a group reads again. If Kafka has lost all of its last leader epoch, it does not say from where, and the group reads the whole partition again.
+**Cost.** Such a group reads again. If Kafka has lost all of an epoch that began [before the leader's term](../kafkas-end.md), it reads the whole partition again.
 Until a group has moved, reading its offsets on Baton takes a `ListOffsets` at Kafka, and waits while one of its partitions has no leader there.
 
 **Left.** A copy that is behind or has full disks is not waited for, so that it keeps no group from leaving.
