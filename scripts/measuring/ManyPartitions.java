@@ -91,6 +91,7 @@ long commit(List<TopicPartition> partitions, Duration time) {
 List<TopicPartition> partitionsOf(List<String> topics) {
   return topics.stream()
       .flatMap(
-          topic -> IntStream.range(0, PARTITIONS_A_TOPIC).mapToObj(n -> new TopicPartition(topic, n)))
+          topic ->
+              IntStream.range(0, PARTITIONS_A_TOPIC).mapToObj(n -> new TopicPartition(topic, n)))
       .toList();
 }
