@@ -142,6 +142,7 @@ digits and `_ . : -` are substituted, so read any other value from its variable.
 | Level 13 | A limit on the link between clusters | The move's `link_bytes_per_second`, and a transfer's `changes_pace` |
 | Level 13 | Copied history | Segments in `packs`, and version 4 of `owner` |
 | Level 14 | Batches that are forwarded to Kafka | The `front` entries `forward` and `drop_forwarded`, and a partition's `forwarded` |
+| Level 14 | Moves | `copy_paused` of plans and routes |
 | Level 14 | Offsets of groups that are still on Kafka | A group shard's `source` calls `back_up` and `settle`. At any level, a commit's `rewound_from`, and `lowered`, `only_assigns` and `was_left` in the keys `ff1a`, which earlier builds ignore |
 
 Baton's other keys in a group shard are written at any level, and builds that do not know one ignore it:

@@ -15,7 +15,9 @@ job_regions() {
     --groups 1 --members 1 --lagging-groups 0 --min-value-bytes 1000 --max-value-bytes 1000 \
     --rate $((link_bytes * LIVE_PERCENT / 100000)) "$@"
 
-  start_move old new "${hold[@]}" ${LINK_RATE:+--link-rate "${LINK_RATE}B"}
+  local terms=("${hold[@]}" ${LINK_RATE:+--link-rate "${LINK_RATE}B"})
+  "$baton" move plan --local "$work/realm" --from old --to new "${terms[@]}" >"$work/plan.log" || true
+  start_move old new "${terms[@]}"
   begin move
   strike_region "$link_bytes" &
   "$baton" move wait --local "$work/realm" --phase done --timeout "$MOVE_TIMEOUT" &>"$work/move.log" ||
@@ -28,6 +30,7 @@ job_regions() {
 
   echo "$ROUND_TRIP_MS ms and $LINK_MBIT Mbit/s apart, live writes at $LIVE_PERCENT%${FAULT:+, $FAULT}:" \
     "held after $(calc "$moved - $began | round") s"
+  sed -n 's/^Writes have moved.* after about/  The plan said about/p' "$work/plan.log"
   report_waits move
   jq -rs -f scripts/measuring/link.jq --argjson began "$began" --argjson moved "$moved" \
     --argjson held "$HOLD_SECONDS" --argjson limit "${LINK_RATE:-0}" --argjson history "$BACKLOG_MB" \
