@@ -106,6 +106,8 @@ int main(int count, char **arguments) {
     double now = clock_seconds(CLOCK_MONOTONIC);
     struct packet packet;
     for (int i = 0; i < READS_AT_ONCE && (packet.size = read(tun, packet.bytes, MTU)) > 0; i++) {
+      // After a wait for a core, an older reading would let the packet cross too soon.
+      now = clock_seconds(CLOCK_MONOTONIC);
       enqueue(ntohl(packet.header.daddr) >> 8 == far ? &there : &back, &packet, now);
     }
     double due = min(deliver(&there, tun, now), deliver(&back, tun, now));

@@ -22,6 +22,9 @@ final class LoadTrial {
   private static final int SAMPLES = 8;
   private static final int SAMPLE_BYTES = 128 << 10;
 
+  /** A sample has a whole batch. Leaving out the large ones would hide how they compress. */
+  private static final int MAX_BATCH_BYTES = 2 << 20;
+
   private record Led(History records, long appendedBytes, boolean moves) {}
 
   private final Host host;
@@ -86,7 +89,9 @@ final class LoadTrial {
 
   private void sample(History history, long offset) {
     var answer =
-        PackedBatches.in(ByteBuffer.allocate(PackedBatches.roomFor(SAMPLE_BYTES)), _ -> false);
+        PackedBatches.in(
+            ByteBuffer.allocate(PackedBatches.roomFor(SAMPLE_BYTES)),
+            bytes -> bytes <= MAX_BATCH_BYTES);
     answer.setTakesBlocks(true);
     answer.setWantsCompression(true);
     host.store()

@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -188,14 +189,17 @@ class AbandonStoriesTest extends Stories {
     List<Machine> others = realm.cluster(NEW).stream().filter(not(sleeper::equals)).toList();
     wires.cut(others, realm.cluster(OLD));
     wires.cut(others, List.of(sleeper));
-    sleeper.pause();
+    // The standbys sleep too, so nothing on their side tells it that time has passed.
+    List<Machine> sleepers =
+        Stream.concat(Stream.of(sleeper), realm.cluster(OLD).stream()).toList();
+    sleepers.forEach(Machine::pause);
     scenario.runFor(4_000);
     assertThat(others).contains(leader());
-    sleeper.resume();
+    sleepers.forEach(Machine::resume);
 
     for (int ms = 0; ms < 2_000; ms += 20) {
       scenario.runFor(20);
-      assertThat(realm.machine(1).process().status().hold().keepsUp()).as("at %d ms", ms).isFalse();
+      assertThat(sleeper.process().status().hold().keepsUp()).as("at %d ms", ms).isFalse();
     }
   }
 

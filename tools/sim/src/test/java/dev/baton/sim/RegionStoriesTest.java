@@ -70,8 +70,9 @@ class RegionStoriesTest extends OperatorStories {
   void theLimitHoldsWhileLargeBatchesCrossAndASourceIsKilled(int killAtMs) {
     int limit = 800_000;
     begin(3, 0);
-    for (int i = 0; i < 240; i++) {
-      write(new PartitionId(partition.topic(), i % 3), i % 3 == 0 || i >= 48 ? 30_000 : 900_000);
+    for (int i = 0; i < 500; i++) {
+      int index = i < 8 ? 1 + i % 2 : 0;
+      write(new PartitionId(partition.topic(), index), index == 0 ? 30_000 : 900_000);
       scenario.runUntil("an answer", () -> unanswered == 0);
     }
     start(move(limit, false));
