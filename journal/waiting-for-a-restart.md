@@ -15,6 +15,8 @@ That is the rule of renting skis until their price is paid. A node that returns 
 
 Some seats still go after 3 s: those of groups, control and the catalog, of a node that is being decommissioned, and of a partition whose other members cannot take its writes at full speed.
 
+The wait first began anew at each crash, so a node in a crash loop was never replaced: after four crashes it still had all 1,001 seats. Times down now add up until the node has been up for a minute.
+
 | Design | As before, s after the start | Handoffs, without renewals | Worst wait, s |
 |---|--:|--:|--:|
 | Replace after 3 s | 35.4 | 7,866 | 1.0 |

@@ -54,7 +54,7 @@ public final class Repairer {
   public static boolean isGivenUp(Host host, int node) {
     return isLost(host, node)
         && (host.directory().duties().isLeaving(node)
-            || host.directory().downForMs(node) >= restartMs(host));
+            || host.directory().outageMs(node) >= restartMs(host));
   }
 
   /** Whether those should that cannot wait for a restart. */

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Link {
   private static final int EARLIER_RUNS_KEPT = 16;
 
+  /** A node that stays up for less than this has not got over its outage. */
+  private static final long STEADY_MS = 60_000;
+
   public NodeInfo info;
 
   /** The incarnation last heard from, if any. */
@@ -27,6 +30,9 @@ public final class Link {
   public NodeState nodeState = NodeState.getDefaultInstance();
   public boolean up;
   public long changedAtMs;
+
+  /** The time that it has been down since it was last steady, up to {@link #changedAtMs}. */
+  private long earlierDownMs;
 
   final HeartbeatTimer heartbeatTimer = new HeartbeatTimer();
 
@@ -71,6 +77,19 @@ public final class Link {
 
     this.info = info;
     this.changedAtMs = nowMs;
+  }
+
+  void noteChange(long nowMs) {
+    if (up) {
+      earlierDownMs += nowMs - changedAtMs;
+    } else if (nowMs - changedAtMs >= STEADY_MS) {
+      earlierDownMs = 0;
+    }
+    changedAtMs = nowMs;
+  }
+
+  long outageMs(long nowMs) {
+    return up ? 0 : earlierDownMs + nowMs - changedAtMs;
   }
 
   public int node() {

@@ -395,6 +395,12 @@ public final class NodeDirectory {
     return link == null || link.up ? 0 : scheduler.nowMs() - link.changedAtMs;
   }
 
+  /** As {@link #downForMs}, with the earlier times down if it has been up only briefly. */
+  public long outageMs(int node) {
+    Link link = links.get(node);
+    return link == null ? 0 : link.outageMs(scheduler.nowMs());
+  }
+
   /** Whether the realm is known to have the lowest feature level at which this build serves. */
   public boolean hasOldestLevel() {
     return nodeState().getFeatureLevel()
@@ -527,7 +533,7 @@ public final class NodeDirectory {
       scheduler.after(SlowNodes.FLAP_MS + 1, this::recountSoon);
     }
     linksUp += up ? 1 : -1;
-    link.changedAtMs = scheduler.nowMs();
+    link.noteChange(scheduler.nowMs());
     String node = "node " + link.node() + " of " + link.info.getCluster();
     if (up || isGoneForGood(link)) {
       observer.log(node + (up ? " is up" : " has gone, as its cluster is retired"));

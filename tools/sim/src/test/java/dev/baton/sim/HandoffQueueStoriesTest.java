@@ -181,6 +181,21 @@ class HandoffQueueStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aNodeThatCrashesAgainAndAgainIsWaitedForOnlyOnce() {
+    start(Layout.wide(6, 0), 2_000);
+    Machine away = realm.cluster(OLD).getLast();
+
+    for (int crash = 0; crash < 4; crash++) {
+      away.kill();
+      scenario.runFor(7_000);
+      away.start();
+      scenario.runFor(300);
+    }
+
+    assertThat(dataSeatsOf(away)).isZero();
+  }
+
+  @Test
   void aPartitionThatNeedsEveryMemberWaitsForNoRestart() {
     start(Layout.wide(6, 0), 2_000);
     requireInSync(3);
