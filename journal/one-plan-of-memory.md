@@ -45,7 +45,7 @@ With the collector's tenth, the node's 15 MiB, the catalog and the caches, it le
 - The bound is as soft as its parts. Offsets stop at one and a half times their limit, producers at about twice, and a repair brings its replicas regardless.
 - Only growth is refused, so stored state starts as before. The checks before a move are unchanged.
 - A node with 2 GiB, 3,600 replicas and 24,000 routes can reach its limits on producers, offsets and scheduled messages at once, with 807 MiB.
-- **Cost.** A node that is over half full, and worked, now refuses newcomers of its large kinds. If those are groups, it can refuse large joins too.
+- **Cost.** A node that is over half full, and worked, now refuses newcomers of its large kinds. A group's known members are held only to the groups' own limits. At first they were not, and as the lower limit comes at once, each with over 500 bytes of metadata was refused at its next rebalance.
 
 The first version refused every new partition. `SmallHeapIT` failed, as a node that groups had filled could not create its first topic.
 Two other rules were dropped on paper. "A kind's limit is what the others leave" turns equal shares into a ratchet, as each replica below the mean may grow.

@@ -111,6 +111,11 @@ final class FakeShard {
     }
 
     @Override
+    public long usualHeapLimitBytes() {
+      return heapLimitBytes;
+    }
+
+    @Override
     public void addRowBytes(TransactionRows kind, long bytes) {
       rowBytes.merge(kind, bytes, Long::sum);
     }

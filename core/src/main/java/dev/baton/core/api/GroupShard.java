@@ -83,6 +83,9 @@ public interface GroupShard {
   /** How much its nodes have room for. */
   long heapLimitBytes();
 
+  /** The same by the limits on groups alone, which other kinds of state do not lower. */
+  long usualHeapLimitBytes();
+
   /** Takes a change in what such rows need in the coordinator's memory. */
   void addRowBytes(TransactionRows kind, long bytes);
 

@@ -18,6 +18,7 @@ import dev.baton.core.state.KeyedContent;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,10 +148,20 @@ public final class GroupBudget {
 
   /** One shard never gets more than a quarter, which also bounds it until the shares spread. */
   long shareOf(Replica shard) {
-    long share =
-        Math.min(shardLimit / 4, Shares.least(host, shard.route(), NodeState::getShardShare));
+    return shareOf(shard, NodeState::getShardShare, room.allowed(coordinatorLimit));
+  }
+
+  long usualShareOf(Replica shard) {
+    return shareOf(
+        shard,
+        it -> it.getStateIsFull() ? it.getUsualShardShare() : it.getShardShare(),
+        coordinatorLimit);
+  }
+
+  private long shareOf(Replica shard, ToLongFunction<NodeState> told, long ownLimit) {
+    long share = Math.min(shardLimit / 4, Shares.least(host, shard.route(), told));
     // Coordinators can grow by far more than was sent to them, so their count cannot wait.
-    long own = share(coordinatorBytes(), coordinatorLimit, coordinators.size());
+    long own = shareWithin(coordinatorBytes(), ownLimit, coordinators.size());
     return own == 0 ? share : Math.min(share, own);
   }
 
@@ -177,11 +188,14 @@ public final class GroupBudget {
     promises.values().removeIf(promised -> promised.bytes() == 0);
     long commitShare = share(commitBytes, commitLimit, sizes.total(Size.DATA_PARTITIONS));
     long shardShare = share(sizes.total(Size.GROUP_BYTES), shardLimit, sizes.total(Size.SHARDS));
+    long usualShardShare =
+        shareWithin(sizes.total(Size.GROUP_BYTES), shardLimit, sizes.total(Size.SHARDS));
     long idShare =
         share(sizes.total(Size.TRANSACTIONAL_ID_BYTES), idLimit, sizes.total(Size.SHARDS));
     NodeState nodeState = host.directory().nodeState();
     if (commitShare != nodeState.getCommitShare()
         || shardShare != nodeState.getShardShare()
+        || usualShardShare != nodeState.getUsualShardShare()
         || idShare != nodeState.getTransactionRowShare()) {
       warnIfNew(nodeState.getCommitShare(), commitShare, "committed offsets", commitLimit);
       warnIfNew(nodeState.getShardShare(), shardShare, "groups and members", shardLimit);
@@ -190,12 +204,16 @@ public final class GroupBudget {
               nodeState.toBuilder()
                   .setCommitShare(commitShare)
                   .setShardShare(shardShare)
+                  .setUsualShardShare(usualShardShare)
                   .setTransactionRowShare(idShare));
     }
   }
 
   private long share(long bytes, long ownLimit, long replicas) {
-    long limit = room.allowed(ownLimit);
+    return shareWithin(bytes, room.allowed(ownLimit), replicas);
+  }
+
+  private static long shareWithin(long bytes, long limit, long replicas) {
     if (bytes < limit) {
       return 0;
     }

@@ -139,6 +139,11 @@ public final class ShardService implements Service, GroupShard {
   }
 
   @Override
+  public long usualHeapLimitBytes() {
+    return budget.usualShareOf(replica);
+  }
+
+  @Override
   public void addRowBytes(TransactionRows kind, long bytes) {
     rows.add(kind, bytes);
   }

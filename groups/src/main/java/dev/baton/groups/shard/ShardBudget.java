@@ -92,8 +92,9 @@ public final class ShardBudget {
     return shard.state().size() < MAX_KEYS && usedBytes() < shard.heapLimitBytes();
   }
 
+  /** A member that is refused leaves its group, so a node that is full of other state takes it. */
   private boolean hasRoomToGrow() {
-    return usedBytes() / 2 < shard.heapLimitBytes();
+    return usedBytes() / 2 < shard.usualHeapLimitBytes();
   }
 
   /** For what groups can do without, which must leave room for newcomers. */

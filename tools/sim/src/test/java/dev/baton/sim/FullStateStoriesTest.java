@@ -16,6 +16,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import dev.baton.sim.kafka.KafkaConnection;
+import dev.baton.sim.world.Realm;
+import java.net.InetAddress;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.JoinGroupResponse;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.Test;
 
 /** Kinds of state that are each within their limit, and together fill half of a node's heap. */
@@ -60,6 +75,65 @@ class FullStateStoriesTest extends Stories {
 
     assertThat(commit("new")).matches(Replies::isOk);
     assertThat(create("narrow", 1)).matches(Replies::isOk);
+  }
+
+  @Test
+  void aKnownMemberRejoinsWhileOtherStateFillsItsCoordinator() {
+    start(Layout.roomy(3, 0), PARTITIONS, Realm::speakKafka);
+    realm.limitHeap(HEAP_BYTES);
+    realm.machines().forEach(this::restart);
+    List<JoinGroupRequestData> members =
+        IntStream.range(0, 8).mapToObj(group -> joinLarge("large" + group)).toList();
+    assertThat(create("wide", 6_500)).matches(Replies::isOk);
+    scenario.runFor(20_000);
+    for (PartitionId each : scenario.clients().partitions().subList(0, PARTITIONS)) {
+      partition = each;
+      var _ = IntStream.range(0, 450).allMatch(group -> Replies.isOk(commit("group" + group)));
+    }
+    scenario.runFor(3_000);
+
+    for (JoinGroupRequestData member : members) {
+      assertThat(join(member).error()).isEqualTo(Errors.NONE);
+      assertThat(join(member.duplicate().setMemberId("")).error())
+          .isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+    }
+  }
+
+  /** Gives the request by which the group's only member rejoins. */
+  private JoinGroupRequestData joinLarge(String group) {
+    var request =
+        new JoinGroupRequestData()
+            .setGroupId(group)
+            .setProtocolType("connect")
+            .setSessionTimeoutMs(600_000)
+            .setRebalanceTimeoutMs(600_000);
+    request
+        .protocols()
+        .add(new JoinGroupRequestProtocol().setName("any").setMetadata(new byte[150_000]));
+    JoinGroupResponseData joined = join(request).data();
+    var sync =
+        new SyncGroupRequestData()
+            .setGroupId(group)
+            .setMemberId(joined.memberId())
+            .setGenerationId(joined.generationId());
+    assertThat(askCoordinator(group, sync).errorCounts()).containsOnlyKeys(Errors.NONE);
+    return request.setMemberId(joined.memberId());
+  }
+
+  private JoinGroupResponse join(JoinGroupRequestData request) {
+    return (JoinGroupResponse) askCoordinator(request.groupId(), request);
+  }
+
+  /** In version 3, a newcomer needs only one join. */
+  private AbstractResponse askCoordinator(String group, ApiMessage request) {
+    Incarnation node = scenario.leader(PartitionId.shardOf(group)).process();
+    var connection =
+        new KafkaConnection(realm, node, it -> node.connect(InetAddress.getLoopbackAddress(), it));
+    var answers = new ArrayList<Optional<AbstractResponse>>();
+    var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) 3, "app", 0);
+    connection.send(header, request, answers::add);
+    scenario.runUntil("an answer", () -> !answers.isEmpty());
+    return answers.getFirst().orElseThrow();
   }
 
   private void restart(Machine machine) {
