@@ -83,6 +83,23 @@ class OldestLevelStoriesTest extends MaintenanceStories {
     demandTheOldestLevel();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeLearnsOfTheLevelWhileTheCatalogIsOutOfReach(boolean empty) {
+    start(Layout.of(3, 3), 1);
+    scenario.runFor(3_000);
+    wires.cut(realm.cluster(OLD), realm.cluster(NEW));
+    Machine node = realm.cluster(NEW).getLast();
+    node.kill();
+    if (empty) {
+      node.wipe();
+    }
+
+    node.start();
+
+    scenario.runUntil("it serves", () -> realm.serving().contains(node.process()));
+  }
+
   @Test
   void anUpgradeThatIsUnderWayCanBeCancelledThoughNoNodeServes() {
     startAt(BELOW, 3, 0);
