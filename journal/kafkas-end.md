@@ -70,6 +70,7 @@ Those passed once each on Kafka 2.8.2 and 4.4.0. The bench's worst wait through 
 ## Wrong guesses
 
 - **A paused leader forwards when it wakes.** It steps down first, so that story passed without E2. It takes a leader that is cut off, and has not noticed.
+- **An inherited batch is refused like any other.** With nobody waiting, the logged refusal barred the retry, and plain batches waited behind it for 25 s. One seed in 420 showed it.
 - **A position at Kafka's end proves that all was read.** After an unclean election, another record can lie just below it.
 
 ## What is missing

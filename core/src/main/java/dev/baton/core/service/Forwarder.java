@@ -173,6 +173,7 @@ final class Forwarder {
         Reply verdict = objection(batch);
         if (verdict == null) {
           enqueue(batch, _ -> {});
+          lines.getOrDefault(id, List.of()).forEach(it -> it.waiters.clear());
         } else if (!stopped) {
           logged.drop(ForwardedBatch.of(unsettled));
         }
@@ -365,12 +366,17 @@ final class Forwarder {
     logged.drop(ForwardedBatch.of(pending.batch));
     Reply.Builder why = Reply.newBuilder().setReason("Kafka refused it: " + rejected.reason());
     Reply cause = why.setTooLarge(rejected.isTooLarge()).build();
-    refuse(
-        Request.newBuilder().setFindRetry(Requests.headerOf(pending.batch)).build(),
+    Consumer<Reply> tell =
         it ->
             answer(
                 pending,
-                it.getStatus() == Status.REFUSED ? it.toBuilder().mergeFrom(cause).build() : it));
+                it.getStatus() == Status.REFUSED ? it.toBuilder().mergeFrom(cause).build() : it);
+    if (pending.waiters.isEmpty()) {
+      // A logged refusal would bar the retry that is to hear of it.
+      tell.accept(MAY_BE_STORED);
+    } else {
+      refuse(Request.newBuilder().setFindRetry(Requests.headerOf(pending.batch)).build(), tell);
+    }
     failed.stream().skip(1).forEach(it -> answer(it, GAP));
   }
 

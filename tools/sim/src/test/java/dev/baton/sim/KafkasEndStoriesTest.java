@@ -11,6 +11,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Upstream.Phase;
 import dev.baton.sim.adoption.Tag;
 import dev.baton.sim.adoption.Writer;
+import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.List;
@@ -97,6 +98,23 @@ class KafkasEndStoriesTest extends FrontStories {
     cut();
     stage.check();
     assertThat(writers).allMatch(it -> it.offsets().size() == 1);
+  }
+
+  @Test
+  void anInheritedBatchThatKafkaRejectsIsRefusedWhenItIsSentAgain() {
+    front(Map.of());
+    scenario.runFor(8_000);
+    delay(_ -> true);
+    Request write = Requests.write(Entry.newBuilder().setRecords(batch(0)));
+    Incarnation old = leader().process();
+    old.run(() -> old.broker().call(partition, write, _ -> {}));
+    scenario.runUntil("the batch is forwarded", () -> !delayed.isEmpty());
+    log.reject(_ -> true);
+    kafka.intercept(_ -> false);
+    depose(Machine::kill);
+    scenario.runFor(1_000);
+
+    assertThat(callLeader(write).getStatus()).isEqualTo(Status.REFUSED);
   }
 
   @Test

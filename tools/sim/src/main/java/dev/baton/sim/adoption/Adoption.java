@@ -219,8 +219,14 @@ public final class Adoption {
                 "Kafka's log is what the route says",
                 STEP_LIMIT_MS,
                 () -> {
+                  int acknowledged = promises.acknowledgements();
                   Reply bounds = bounds(partition);
-                  promises.checkBaton(read(partition, bounds), bounds.getStartOffset());
+                  List<Batch> batches = read(partition, bounds);
+                  // A plain writer that has lost its connection no longer awaits its batches.
+                  if (promises.acknowledgements() > acknowledged) {
+                    return "batches are still being acknowledged";
+                  }
+                  promises.checkBaton(batches, bounds.getStartOffset());
                   return !scenario.route(partition).hasUpstream()
                       ? null
                       : promises.whyKafkaDiffers(

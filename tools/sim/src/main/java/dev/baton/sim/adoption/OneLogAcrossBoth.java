@@ -40,6 +40,10 @@ final class OneLogAcrossBoth {
     }
   }
 
+  int acknowledgements() {
+    return acknowledged.size();
+  }
+
   /** Its only attempt was said to have had no effect, or it was refused for good. */
   void refused(Tag tag) {
     refused.add(tag);
