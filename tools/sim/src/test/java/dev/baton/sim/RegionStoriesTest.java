@@ -69,9 +69,9 @@ class RegionStoriesTest extends OperatorStories {
   @ValueSource(ints = {6_000, 8_000, 10_000})
   void theLimitHoldsWhileLargeBatchesCrossAndASourceIsKilled(int killAtMs) {
     int limit = 800_000;
-    begin(3, 0);
+    begin(4, 0); // So that different nodes copy the first two.
     for (int i = 0; i < 500; i++) {
-      int index = i < 8 ? 1 + i % 2 : 0;
+      int index = i < 7 ? 1 : 0;
       write(new PartitionId(partition.topic(), index), index == 0 ? 30_000 : 900_000);
       scenario.runUntil("an answer", () -> unanswered == 0);
     }
