@@ -23,6 +23,7 @@ import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -442,6 +443,9 @@ public final class Controller {
         && scope.move().getState() != Move.State.CANCELLED
         && maintenance.featureLevel() >= FeatureLevel.PAUSED_COPIES
         && !maintenance.isUpgrading()
+        // No pass is made and no member is added while a partition has a plan.
+        && !CleanupPolicy.compacts(item.topic())
+        && item.topic().getReplicas() <= route.getLeg().getMembersCount()
         && Stream.concat(
                 Routes.nodes(route.getLeg()).stream(), route.getPlanned().getNodesList().stream())
             .allMatch(node -> host.directory().duties().of(node) == Duty.IN_SERVICE);

@@ -113,7 +113,7 @@ final class ReadReplicas {
   /** Around a handoff, a consumer would only change nodes twice, or not know the follower yet. */
   private boolean isSettled(PartitionId partition, Route route) {
     return !route.hasUpstream()
-        && route.getPlanned().getNodesCount() == 0
+        && (route.getPlanned().getNodesCount() == 0 || route.getCopyPaused())
         && (leaders.formerLeaders(partition).isEmpty()
             || mirror.scheduler().nowMs() - leaders.leaderSinceMs(partition)
                 >= Leaders.NEWCOMERS_MS);

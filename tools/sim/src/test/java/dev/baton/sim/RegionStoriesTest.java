@@ -27,6 +27,7 @@ import dev.baton.sim.world.RegionLink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -174,11 +175,16 @@ class RegionStoriesTest extends OperatorStories {
   }
 
   @ParameterizedTest
-  @CsvSource({"cancel", "drain a source", "drain a target"})
+  @CsvSource({"cancel", "compaction", "drain a source", "drain a target"})
   void aPausedCopyGivesWay(String to) {
     pauseInMidCopy();
     if (to.equals("cancel")) {
       scenario.order("cancel", Operator::cancelMove);
+    } else if (to.equals("compaction")) {
+      Broker broker = leader().process().broker();
+      var topic = broker.catalog().topic(partition.topic());
+      var config = Map.of("cleanup.policy", "compact");
+      leader().process().run(() -> broker.topics().configure(topic, config, List.of(), _ -> {}));
     } else {
       int node = to.endsWith("source") ? route().getLeader() : route().getPlanned().getNodes(0);
       var maintenance = realm.machine(1).process().maintenance();
