@@ -3,7 +3,6 @@ package dev.baton.kafka;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
 import dev.baton.core.model.Gather;
-import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.groups.AnswerRooms;
@@ -11,6 +10,7 @@ import dev.baton.groups.GroupApi;
 import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.listener.PortSettings;
 import dev.baton.kafka.memory.Limits;
+import dev.baton.kafka.memory.ProcessMemory;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.Publisher;
 import dev.baton.kafka.mirror.ReadRoom;
@@ -80,13 +80,13 @@ public final class KafkaService implements AutoCloseable {
     all.addAll(loops.accepting());
     all.add(protocolLoop);
     stalls = new Stalls(all, platform.bootNanos(), broker.scheduler()::lostMs);
-    var roster = new Roster(MemoryPlan.OF_THIS_PROCESS);
+    var roster = new Roster(ProcessMemory.PLAN);
     shared =
         new ClientServices.Shared(
             settings,
             adopted,
             on(protocolLoop, () -> new GroupApi(broker)),
-            new AnswerRooms(broker.scheduler(), MemoryPlan.OF_THIS_PROCESS),
+            new AnswerRooms(broker.scheduler(), ProcessMemory.PLAN),
             new SharedByLoops(loops.clients().size(), broker.scheduler()::nowMs),
             new FetchPauses(broker.scheduler()::nowMs),
             roster,

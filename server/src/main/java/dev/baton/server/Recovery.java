@@ -3,7 +3,6 @@ package dev.baton.server;
 import dev.baton.control.node.Node;
 import dev.baton.core.leg.LinkResets;
 import dev.baton.core.leg.RelaySettings;
-import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.port.Cleaner;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
@@ -12,6 +11,7 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.service.ProducerLimits;
 import dev.baton.groups.Coordinators;
+import dev.baton.kafka.memory.ProcessMemory;
 import dev.baton.server.net.Address;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.storage.DamagedJournalException;
@@ -68,8 +68,8 @@ record Recovery(
                 config.scrubPeriodHours(),
                 RelaySettings.DEFAULT,
                 LinkResets.REPLICAS_PER_TURN,
-                ProducerLimits.of(MemoryPlan.OF_THIS_PROCESS),
-                MemoryPlan.OF_THIS_PROCESS.heapBytes()),
+                ProducerLimits.of(ProcessMemory.PLAN),
+                ProcessMemory.PLAN.heapBytes()),
             new Node.Ports(
                 scheduler,
                 scheduler.startDataThreads(config.dataThreads()),

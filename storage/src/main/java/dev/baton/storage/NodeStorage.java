@@ -1,7 +1,6 @@
 package dev.baton.storage;
 
 import dev.baton.core.model.DiskSpace;
-import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.RecordStore;
@@ -103,7 +102,7 @@ public final class NodeStorage implements AutoCloseable {
         StorageSettings.fitting(
             folders.data().space(),
             folders.journalReserveBytes(),
-            MemoryPlan.OF_THIS_PROCESS.heapBytes(),
+            Runtime.getRuntime().maxMemory(),
             Runtime.getRuntime().availableProcessors());
     return open(dataDir, journalDir, nodeId, cluster, format, settings, protocolLoop, fatal);
   }

@@ -7,7 +7,6 @@ import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.HeapShare;
-import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
@@ -16,6 +15,7 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.UpstreamChange;
+import dev.baton.kafka.memory.ProcessMemory;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,8 +64,7 @@ public final class Importer implements AutoCloseable {
             new BrokerLogs(broker, adopter, new LogComparisons(broker, cluster, loop)),
             kafka,
             standbys);
-    var importer =
-        new Importer(context, MemoryPlan.OF_THIS_PROCESS.intLimit(HeapShare.IMPORTED_BATCHES));
+    var importer = new Importer(context, ProcessMemory.PLAN.intLimit(HeapShare.IMPORTED_BATCHES));
     importer.routes = broker.watchRoutes(id -> broker.scheduler().soon(() -> importer.onRoute(id)));
     List.copyOf(broker.routes()).forEach(route -> importer.onRoute(Routes.partition(route)));
     cluster.onChange(() -> loop.execute(importer::onKafkaChanged));

@@ -5,8 +5,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.Digests;
-import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.proto.KafkaBatch;
+import dev.baton.kafka.memory.ProcessMemory;
 import dev.baton.kafka.produce.Fingerprint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ import org.apache.kafka.common.record.internal.Records;
 
 /** Puts the batches of a fetch into the form that the log takes. */
 final class KafkaBatches {
-  private static final long MAX_BATCH_BYTES = BatchLimit.of(MemoryPlan.OF_THIS_PROCESS.heapBytes());
+  private static final long MAX_BATCH_BYTES = BatchLimit.of(ProcessMemory.PLAN.heapBytes());
 
   private KafkaBatches() {}
 

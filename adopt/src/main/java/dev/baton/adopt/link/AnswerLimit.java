@@ -1,6 +1,6 @@
 package dev.baton.adopt.link;
 
-import dev.baton.core.model.MemoryPlan;
+import dev.baton.kafka.memory.ProcessMemory;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -12,7 +12,7 @@ import org.apache.kafka.common.memory.MemoryPool;
  */
 final class AnswerLimit implements MemoryPool {
   private static final int MAX_BYTES =
-      Math.clamp(MemoryPlan.OF_THIS_PROCESS.heapBytes() / 8, 16 << 20, 1 << 30);
+      Math.clamp(ProcessMemory.PLAN.heapBytes() / 8, 16 << 20, 1 << 30);
 
   private Optional<RuntimeException> refusal = Optional.empty();
 

@@ -14,7 +14,6 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.Inspection.Verdict;
 import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.HeapShare;
-import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
@@ -24,6 +23,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
+import dev.baton.kafka.memory.ProcessMemory;
 import dev.baton.kafka.wire.OutgoingRecords;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,7 +60,7 @@ public final class LogComparisons {
 
   private static final long RETRY_MS = 100;
 
-  private static final long MAX_KEYS = MemoryPlan.OF_THIS_PROCESS.limit(HeapShare.COMPARED_KEYS);
+  private static final long MAX_KEYS = ProcessMemory.PLAN.limit(HeapShare.COMPARED_KEYS);
 
   private final Broker broker;
   private final KafkaCluster kafka;

@@ -11,9 +11,6 @@ import java.util.Arrays;
  */
 @SuppressWarnings("EnumOrdinal") // Some limits are read for each batch.
 public final class MemoryPlan {
-  /** A simulated node has a plan of its own. */
-  public static final MemoryPlan OF_THIS_PROCESS = new MemoryPlan(Runtime.getRuntime().maxMemory());
-
   /** What a node takes without partitions or clients. */
   private static final long BASE_BYTES = 15 << 20;
 

@@ -25,7 +25,7 @@ public final class ConnectionQuotas {
             ? unix.getMaxFileDescriptorCount()
             : -1;
     return new ConnectionQuotas(
-        maxOpenFiles > 0 ? maxOpenFiles : Long.MAX_VALUE, MemoryPlan.OF_THIS_PROCESS);
+        maxOpenFiles > 0 ? maxOpenFiles : Long.MAX_VALUE, ProcessMemory.PLAN);
   }
 
   public int limit() {

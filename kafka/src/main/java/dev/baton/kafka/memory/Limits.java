@@ -6,7 +6,7 @@ import dev.baton.core.model.MemoryPlan;
 
 /** What clients may cost a node. docs/limits.md says what happens at each limit. */
 public final class Limits {
-  private static final MemoryPlan MEMORY = MemoryPlan.OF_THIS_PROCESS;
+  private static final MemoryPlan MEMORY = ProcessMemory.PLAN;
 
   /** Kept for peers, the store and the admin API, unless that is over a quarter of all. */
   public static final int OTHER_OPEN_FILES = 4_000;

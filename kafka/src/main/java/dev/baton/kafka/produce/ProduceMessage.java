@@ -3,8 +3,8 @@ package dev.baton.kafka.produce;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.model.HeapShare;
-import dev.baton.core.model.MemoryPlan;
 import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.memory.ProcessMemory;
 import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.shedding.Redirects.Redirect;
@@ -32,7 +32,7 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Api.WithBatches,
   private static final int MAX_FIXED_BYTES = 80;
 
   private static final long MAX_SPARE_BYTES_ON_A_LOOP =
-      MemoryPlan.OF_THIS_PROCESS.limit(HeapShare.SPARE_BUFFERS) / 2;
+      ProcessMemory.PLAN.limit(HeapShare.SPARE_BUFFERS) / 2;
 
   private static final FastThreadLocal<WriterPool> BUFFERS =
       new FastThreadLocal<>() {

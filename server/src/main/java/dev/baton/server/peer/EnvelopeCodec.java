@@ -5,7 +5,7 @@ import dev.baton.core.codec.EnvelopeReader;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.model.HeapShare;
-import dev.baton.core.model.MemoryPlan;
+import dev.baton.kafka.memory.ProcessMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.zip.CRC32C;
@@ -20,8 +20,7 @@ final class EnvelopeCodec {
   static final int HEADER_BYTES = 8;
   static final int MAX_BODY_BYTES = 256 << 20;
 
-  final WriterPool bodies =
-      new WriterPool(MemoryPlan.OF_THIS_PROCESS.intLimit(HeapShare.SPARE_BUFFERS));
+  final WriterPool bodies = new WriterPool(ProcessMemory.PLAN.intLimit(HeapShare.SPARE_BUFFERS));
 
   private final CRC32C crc = new CRC32C();
 

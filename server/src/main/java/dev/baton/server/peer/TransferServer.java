@@ -3,9 +3,9 @@ package dev.baton.server.peer;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.HeapShare;
-import dev.baton.core.model.MemoryPlan;
 import dev.baton.core.port.AnswerPace;
 import dev.baton.core.proto.TransferRequest;
+import dev.baton.kafka.memory.ProcessMemory;
 import dev.baton.server.net.ProtocolLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -28,8 +28,7 @@ public final class TransferServer {
   private static final int MAX_PAYLOAD_BYTES = 900 << 10;
 
   /** The heap for batches that are larger than a buffer. Any room will do for one more. */
-  static final long MAX_OUTGROWN_BYTES =
-      MemoryPlan.OF_THIS_PROCESS.limit(HeapShare.LARGE_COPIED_BATCHES);
+  static final long MAX_OUTGROWN_BYTES = ProcessMemory.PLAN.limit(HeapShare.LARGE_COPIED_BATCHES);
 
   private static final int MAX_REQUEST_BYTES = 1 << 10;
 

@@ -19,7 +19,7 @@ import java.util.function.LongConsumer;
 final class JournalWriter implements Closeable {
 
   private static final int MAX_SPARE_BYTES =
-      MemoryPlan.OF_THIS_PROCESS.intLimit(HeapShare.SPARE_BUFFERS);
+      new MemoryPlan(Runtime.getRuntime().maxMemory()).intLimit(HeapShare.SPARE_BUFFERS);
 
   private static final int MIN_USUAL_BYTES = 64 << 10;
 
