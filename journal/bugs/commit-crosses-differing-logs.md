@@ -10,6 +10,9 @@
 The commit is lowered to that offset, but not below the log's start, where a consumer would reset to the end.
 
 A commit that goes to Kafka carries Kafka's epoch of the last copied batch, by which its consumer notices a later unclean election.
+At first every commit did. But librdkafka orders positions by epoch, so a consumer that lagged in an earlier epoch could not commit: `commit()` failed with `_NO_OFFSET`, and only its close stored the offset.
+That was shown with 2.14.1 on Kafka 4.4, and takes a rebalance before the first commit. Without one, it commits as usual.
+So a commit has the epoch only from the offset at which the leader first saw it, and a group that is further behind has none.
 
 **Cost.** Such a group reads again. If Kafka has lost all of an epoch that began [before the leader's term](../kafkas-end.md), it reads the whole partition again.
 Until a group has moved, reading its offsets on Baton takes a `ListOffsets` at Kafka, and waits while one of its partitions has no leader there.

@@ -208,6 +208,17 @@ final class SourceGateTest extends RealmFixture {
   }
 
   @Test
+  void aCommitAmongRecordsOfAnEarlierEpochGoesBackWithNone() {
+    realm.comparison =
+        Reply.newBuilder().setKafkaEpoch(7).setKafkaEpochFrom(51).setOffset(60).build();
+    client.commit(Member.NONE, 50);
+
+    handBack();
+
+    assertThat(kafka.epochs).isEqualTo(Map.of(0, -1));
+  }
+
+  @Test
   void aGroupWaitsUntilTheLogsHaveBeenCompared() {
     realm.comparison = Replies.of(Status.NOT_YET, "unread");
     assertThat(take().getReason()).contains("unread");

@@ -68,6 +68,18 @@ final class FrontService implements Service {
 
   private record Forwarding(FrontCopy copy, NumberedBatches numbered) {}
 
+  /** One of Kafka's leader epochs, and the end of a batch that has it. */
+  private record KafkaEpoch(int number, long seenAt) {
+    static KafkaEpoch lastOf(ImportState copy) {
+      if (copy.hasSameEpoch()) {
+        return new KafkaEpoch(copy.getSameEpoch(), copy.getSameTo());
+      }
+      return copy.hasWrittenBack()
+          ? new KafkaEpoch(copy.getWrittenBack().getLastEpoch(), copy.getWrittenBack().getOffset())
+          : new KafkaEpoch(Adoptions.lastEpoch(copy), copy.getCopiedTo());
+    }
+  }
+
   private static final class Switch {
     boolean hasAsked;
     boolean isProposed;
@@ -80,6 +92,9 @@ final class FrontService implements Service {
   private @Nullable WriteBack writeBack;
   private @Nullable Switch underWay;
   private long switchAtMs;
+
+  /** The last, as this term first saw it. The state does not say where it began. */
+  private @Nullable KafkaEpoch kafkaEpoch;
 
   /** The batches that have been passed on, and have no answer. */
   private int writing;
@@ -189,7 +204,7 @@ final class FrontService implements Service {
     if (sameTo.isPresent()) {
       partition.keptOf(
           sameTo.get(),
-          isReleased() ? -1 : kafkaEpoch(),
+          isReleased() ? -1 : followKafkasEpoch().number(),
           kept -> answer.accept(() -> kept.isEmpty() ? NOT_COMPARED : sameTo(kept.getAsLong())));
     } else if (!isOpen) {
       ifSame.accept(false);
@@ -205,17 +220,21 @@ final class FrontService implements Service {
   }
 
   private Reply.Builder comparison() {
-    return kafkaEpoch() >= 0 && Routes.isOnKafka(partition.replica().route())
-        ? Reply.newBuilder().setKafkaEpoch(kafkaEpoch()).setOffset(partition.data().copiedTo())
+    KafkaEpoch last = followKafkasEpoch();
+    return last.number() >= 0 && Routes.isOnKafka(partition.replica().route())
+        ? Reply.newBuilder()
+            .setKafkaEpoch(last.number())
+            .setKafkaEpochFrom(last.number() == 0 ? 0 : last.seenAt())
+            .setOffset(partition.data().copiedTo())
         : Reply.newBuilder();
   }
 
-  private int kafkaEpoch() {
-    ImportState copy = partition.data().imports();
-    if (copy.hasSameEpoch()) {
-      return copy.getSameEpoch();
+  private KafkaEpoch followKafkasEpoch() {
+    KafkaEpoch logged = KafkaEpoch.lastOf(partition.data().imports());
+    if (kafkaEpoch == null || kafkaEpoch.number() != logged.number()) {
+      kafkaEpoch = logged;
     }
-    return copy.hasWrittenBack() ? copy.getWrittenBack().getLastEpoch() : Adoptions.lastEpoch(copy);
+    return kafkaEpoch;
   }
 
   /** A commit before the log's start would make its consumer reset, by default to the end. */
@@ -336,6 +355,9 @@ final class FrontService implements Service {
     if (writeBack == null && writesBack) {
       writeBack = new WriteBack(partition, this::review);
       writeBack.start();
+    }
+    if (!hasEnded) {
+      followKafkasEpoch();
     }
   }
 

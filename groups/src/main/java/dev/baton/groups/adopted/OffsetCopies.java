@@ -265,9 +265,14 @@ public final class OffsetCopies {
         failed);
   }
 
-  /** By it, the group's consumers notice an unclean election on Kafka after they have gone back. */
+  /**
+   * By it, the group's consumers notice an unclean election on Kafka after they have gone back.
+   * After a rebalance, librdkafka commits no position of an earlier epoch than the last commit's.
+   */
   private static Position withKafkasEpoch(Position position, Reply comparison) {
-    return comparison.hasKafkaEpoch() && position.offset() <= comparison.getOffset()
+    return comparison.hasKafkaEpoch()
+            && position.offset() >= comparison.getKafkaEpochFrom()
+            && position.offset() <= comparison.getOffset()
         ? position.withEpoch(comparison.getKafkaEpoch())
         : position;
   }

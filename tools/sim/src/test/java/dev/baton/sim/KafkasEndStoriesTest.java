@@ -264,8 +264,10 @@ class KafkasEndStoriesTest extends FrontStories {
     log.failOver(1);
     writeBack(1);
     giveBack();
+    send(1);
 
     Reply compared = compare();
+    assertThat(compared.getKafkaEpochFrom()).isEqualTo(log.committed().get(3).end());
     assertThat(compared.getKafkaEpoch()).isEqualTo(log.committed().getLast().epoch());
     assertThat(compared.getOffset()).isEqualTo(log.committed().getLast().end());
   }
