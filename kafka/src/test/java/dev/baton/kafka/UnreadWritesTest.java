@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -334,6 +335,23 @@ class UnreadWritesTest extends OnFakeRealm {
     }
   }
 
+  /** The two nodes could be waiting for each other, so the one with the later change gives way. */
+  @Test
+  void aBacklogBehindAHeldBatchIsAwaitedOnlyByALaterChangeOfLeader() throws Exception {
+    try (var producer = newcomer()) {
+      sendAndAwaitQuestions(producer, 1);
+      long heldAtMs = lastQuestion().getWriterTurnedAtMs();
+      assertThat(heldAtMs).isPositive();
+      producer.sendBytes(ByteBuffer.allocate(3).array());
+
+      var later = ask(realm.fresh, 1, turnedAt(heldAtMs + 1));
+      Thread.sleep(500);
+      ask(realm.fresh, 1, turnedAt(heldAtMs)).get();
+
+      assertThat(later).isNotDone();
+    }
+  }
+
   private static void beginUpload(RawClient producer, String topic) throws IOException {
     producer.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
     var request = Samples.produce(0, Samples.batch(1));
@@ -444,7 +462,13 @@ class UnreadWritesTest extends OnFakeRealm {
   }
 
   private static AwaitEarlierWrites question(String clientId, int epoch, OptionalInt request) {
-    return new AwaitEarlierWrites(0, clientId.hashCode(), OptionalInt.of(epoch), request, false);
+    return new AwaitEarlierWrites(
+        0, clientId.hashCode(), OptionalInt.of(epoch), request, false, OptionalLong.empty());
+  }
+
+  private static AwaitEarlierWrites turnedAt(long atMs) {
+    return new AwaitEarlierWrites(
+        0, "app".hashCode(), OptionalInt.of(6), OptionalInt.empty(), false, OptionalLong.of(atMs));
   }
 
   private Future<Long> ask(FakeBroker node, int index, AwaitEarlierWrites question) {

@@ -5,6 +5,7 @@ import dev.baton.core.proto.ConsumerStart;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Request.Barrier;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,13 +71,20 @@ public sealed interface BarrierRequest {
    *     Between two such batches, the ids decide in place of the epochs
    * @param knownForLong the producer has known its new leader for so long that nothing is in
    *     transit
+   * @param turnedAtMs when that epoch began, by the asking node's wall clock. It orders the waits
+   *     of different partitions. An earlier release gives none
    */
   record AwaitEarlierWrites(
-      int node, int writer, OptionalInt epoch, OptionalInt request, boolean knownForLong)
+      int node,
+      int writer,
+      OptionalInt epoch,
+      OptionalInt request,
+      boolean knownForLong,
+      OptionalLong turnedAtMs)
       implements ToNode {
     /** Waits for all that the port holds of this writer. */
     public AwaitEarlierWrites(int node, int writer) {
-      this(node, writer, OptionalInt.empty(), OptionalInt.empty(), false);
+      this(node, writer, OptionalInt.empty(), OptionalInt.empty(), false, OptionalLong.empty());
     }
   }
 
@@ -137,7 +145,10 @@ public sealed interface BarrierRequest {
         wire.getWriter(),
         wire.hasWriterEpoch() ? OptionalInt.of(wire.getWriterEpoch()) : OptionalInt.empty(),
         wire.hasWriterRequest() ? OptionalInt.of(wire.getWriterRequest()) : OptionalInt.empty(),
-        wire.getKnownForLong());
+        wire.getKnownForLong(),
+        wire.hasWriterTurnedAtMs()
+            ? OptionalLong.of(wire.getWriterTurnedAtMs())
+            : OptionalLong.empty());
   }
 
   default Request toRequest() {
@@ -163,6 +174,7 @@ public sealed interface BarrierRequest {
         wire.setBehindWritesAt(it.node()).setWriter(it.writer()).setKnownForLong(it.knownForLong());
         it.epoch().ifPresent(wire::setWriterEpoch);
         it.request().ifPresent(wire::setWriterRequest);
+        it.turnedAtMs().ifPresent(wire::setWriterTurnedAtMs);
       }
     }
     return Request.newBuilder().setBarrier(wire).build();

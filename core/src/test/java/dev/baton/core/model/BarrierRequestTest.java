@@ -11,6 +11,7 @@ import dev.baton.core.proto.Request;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -43,8 +44,9 @@ class BarrierRequestTest {
           Map.entry(new BarrierRequest.AwaitEarlierWrites(2, 5), "behind_writes_at: 2 writer: 5"),
           Map.entry(
               new BarrierRequest.AwaitEarlierWrites(
-                  2, 5, OptionalInt.of(0), OptionalInt.of(8), true),
-              "behind_writes_at: 2 writer: 5 writer_epoch: 0 writer_request: 8 known_for_long: true"));
+                  2, 5, OptionalInt.of(0), OptionalInt.of(8), true, OptionalLong.of(9)),
+              "behind_writes_at: 2 writer: 5 writer_epoch: 0 writer_request: 8 known_for_long: true"
+                  + " writer_turned_at_ms: 9"));
 
   @Test
   void eachTravelsAsItAlwaysHas() throws Exception {

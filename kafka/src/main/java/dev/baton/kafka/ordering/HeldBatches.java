@@ -3,14 +3,18 @@ package dev.baton.kafka.ordering;
 import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
+import dev.baton.kafka.shedding.Redirects.Turn;
 import dev.baton.kafka.wire.Client;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,30 +28,37 @@ import org.jspecify.annotations.Nullable;
 final class HeldBatches {
   /** A batch, and all that has come behind it. */
   static final class Hold {
-    final int epoch;
+    final Turn turn;
     final List<Runnable> actions = new ArrayList<>();
     private boolean released;
     private final OptionalInt request;
 
-    private Hold(int epoch, OptionalInt request) {
-      this.epoch = epoch;
+    private Hold(Turn turn, OptionalInt request) {
+      this.turn = turn;
       this.request = request;
     }
 
     private boolean precedes(AwaitEarlierWrites asker) {
       return (request.isPresent() && asker.request().isPresent())
           ? request.getAsInt() - asker.request().getAsInt() < 0
-          : (asker.epoch().isEmpty() || epoch < asker.epoch().getAsInt());
+          : (asker.epoch().isEmpty() || turn.epoch() < asker.epoch().getAsInt());
     }
   }
 
   /** Bounded by the requests that a connection may have in flight. Epochs rise along a line. */
   private final Map<PartitionId, Map<Client, Deque<Hold>>> lines = new HashMap<>();
 
-  private final Map<Client, Integer> holdsByClient = new HashMap<>();
+  private final Map<Client, Set<Hold>> holdsByClient = new HashMap<>();
 
-  boolean hasAnyOf(Client client) {
-    return holdsByClient.containsKey(client);
+  /**
+   * Whether each of the connection's held batches came by an earlier change of leader than an
+   * asker's. Batches that the asker must follow can then be unread behind them. Waiting for those
+   * closes no cycle, whatever the clocks' errors, since all nodes compare the same two times.
+   */
+  boolean areAllOlder(Client client, OptionalLong turnedAtMs) {
+    long askersMs = turnedAtMs.orElse(Long.MIN_VALUE);
+    return holdsByClient.getOrDefault(client, Set.of()).stream()
+        .allMatch(hold -> hold.turn.atMs() < askersMs);
   }
 
   @Nullable Hold last(Client client, PartitionId partition) {
@@ -57,18 +68,19 @@ final class HeldBatches {
 
   /** Gives what releases the write. It then runs as soon as those ahead of it have. */
   Runnable hold(
-      Client client, PartitionId partition, int epoch, OptionalInt request, Runnable write) {
+      Client client, PartitionId partition, Turn turn, OptionalInt request, Runnable write) {
     var ofPartition = lines.computeIfAbsent(partition, _ -> new HashMap<>());
     Deque<Hold> line = ofPartition.computeIfAbsent(client, _ -> new ArrayDeque<>(2));
-    var hold = new Hold(epoch, request);
+    var hold = new Hold(turn, request);
     hold.actions.add(write);
     line.add(hold);
-    holdsByClient.merge(client, 1, Integer::sum);
+    holdsByClient.computeIfAbsent(client, _ -> new HashSet<>()).add(hold);
     return () -> {
       hold.released = true;
       while (!line.isEmpty() && line.getFirst().released) {
         Hold first = line.removeFirst();
-        holdsByClient.computeIfPresent(client, (_, holds) -> holds == 1 ? null : holds - 1);
+        holdsByClient.computeIfPresent(
+            client, (_, holds) -> holds.remove(first) && holds.isEmpty() ? null : holds);
         if (line.isEmpty()) {
           ofPartition.remove(client);
           if (ofPartition.isEmpty()) {

@@ -14,6 +14,7 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.shedding.EarlyReconnects;
 import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.shedding.Redirects.Turn;
 import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.shedding.SheddingPolicy;
 import dev.baton.kafka.shedding.SheddingPolicy.Action;
@@ -69,7 +70,11 @@ public final class ProducerTraffic {
   private record Arrival(Client client, PartitionId partition) {}
 
   /** A connection is a newcomer again each time that the partition comes back. */
-  private record Admission(Client client, PartitionId partition, int epoch, OptionalInt request) {}
+  private record Admission(Client client, PartitionId partition, Turn turn, OptionalInt request) {
+    int epoch() {
+      return turn.epoch();
+    }
+  }
 
   private final Mirror mirror;
   private final Scheduler scheduler;
@@ -113,10 +118,10 @@ public final class ProducerTraffic {
         overtakesItself(client) ? redirects.earlierLeaders(partition) : Set.of();
     if (isPrompt || !earlierLeaders.isEmpty()) {
       var admission =
-          new Admission(client, partition, redirects.arrivalEpoch(partition), numberOf(exchange));
-      if ((last == null || last.epoch < admission.epoch()) && isFirst(admission)) {
+          new Admission(client, partition, redirects.turnHere(partition), numberOf(exchange));
+      if ((last == null || last.turn.epoch() < admission.epoch()) && isFirst(admission)) {
         Runnable release =
-            held.hold(client, partition, admission.epoch(), admission.request(), write);
+            held.hold(client, partition, admission.turn(), admission.request(), write);
         scheduler.after(
             isPrompt && !waitsAddUp(client) ? HEAD_START_MS : 0,
             () -> afterFormerLeaders(admission, earlierLeaders, isPrompt, release));
@@ -129,8 +134,7 @@ public final class ProducerTraffic {
       // It may be the first of a burst.
       scheduler.after(
           BURST_MS,
-          held.hold(
-              client, partition, redirects.arrivalEpoch(partition), numberOf(exchange), write));
+          held.hold(client, partition, redirects.turnHere(partition), numberOf(exchange), write));
     } else {
       write.run();
     }
@@ -159,8 +163,9 @@ public final class ProducerTraffic {
     return before == null || before != admission.epoch();
   }
 
-  boolean holdsAnyOf(Client client) {
-    return held.hasAnyOf(client);
+  /** See {@link HeldBatches#areAllOlder}. */
+  boolean holdsOnlyOlder(Client client, OptionalLong turnedAtMs) {
+    return held.areAllOlder(client, turnedAtMs);
   }
 
   boolean hasLeftLongAgo(PartitionId partition) {
@@ -233,7 +238,8 @@ public final class ProducerTraffic {
               UnreadWrites.writerOf(client),
               OptionalInt.of(admission.epoch()),
               admission.request(),
-              knownForLong);
+              knownForLong,
+              OptionalLong.of(admission.turn().atMs()));
       mirror.call(partition, signed(client, question.toRequest()), gather.part(_ -> {}));
     }
     gather.then(

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * Waits until this loop has passed on the batches without sequence numbers that have reached its
@@ -54,21 +55,22 @@ public final class UnreadWrites {
    * @param isLate whether the partition left so long ago that only a connection which is still
    *     being forwarded can have a batch for it on its way
    */
-  private record Asker(int writer, int topic, boolean knownForLong, boolean isLate) {}
+  private record Asker(
+      int writer, int topic, boolean knownForLong, boolean isLate, OptionalLong turnedAtMs) {}
 
   /** What one connection had sent when a question came. */
   private final class Backlog {
     final Client client;
-    final int topic;
+    final Asker asker;
     final long finishedBytesAtMost;
     final long untilMs;
     long checksLeft = DOUBTFUL_CHECKS;
     long turnsBehind;
     long settledAtMs = ClientProfile.NEVER;
 
-    Backlog(Client client, int topic) {
+    Backlog(Client client, Asker asker) {
       this.client = client;
-      this.topic = topic;
+      this.asker = asker;
       finishedBytesAtMost = client.finishedBytes() + BACKLOG_BYTES;
       long longestMs =
           ProducerTraffic.waitsAddUp(client) ? UnsequencedWrites.LONGEST_BACKLOG_MS : BACKLOG_MS;
@@ -89,11 +91,11 @@ public final class UnreadWrites {
       if (++turnsBehind * TURN_MS >= RESEND_MS) {
         settledAtMs = nowMs + transitMs(client);
       }
-      // A connection that is held here may be waiting for the asker in turn.
+      // A connection that is held here by a later change may be waiting for the asker in turn.
       boolean isWorthWaiting =
           ProducerTraffic.overtakesItself(client)
-              && client.profile().usage().mayUse(topic)
-              && !traffic.holdsAnyOf(client)
+              && client.profile().usage().mayUse(asker.topic())
+              && traffic.holdsOnlyOlder(client, asker.turnedAtMs())
               && nowMs < untilMs;
       return !isWorthWaiting && checksLeft-- == 0;
     }
@@ -129,7 +131,8 @@ public final class UnreadWrites {
                 question.writer(),
                 partition.topic(),
                 question.knownForLong(),
-                traffic.hasLeftLongAgo(partition)),
+                traffic.hasLeftLongAgo(partition),
+                question.turnedAtMs()),
             _ -> new ArrayList<>())
         .add(() -> traffic.afterHeld(partition, question, confirm));
   }
@@ -157,8 +160,7 @@ public final class UnreadWrites {
             .mapToLong(UnreadWrites::transitMs)
             .max()
             .orElse(0);
-    List<Backlog> backlogs =
-        candidates.stream().map(client -> new Backlog(client, asker.topic())).toList();
+    List<Backlog> backlogs = candidates.stream().map(client -> new Backlog(client, asker)).toList();
     // The first check is a turn later, lest this node has stalled and has not polled since.
     Runnable done =
         () -> {

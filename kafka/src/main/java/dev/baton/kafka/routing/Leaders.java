@@ -148,6 +148,13 @@ public final class Leaders implements AutoCloseable {
     return followed == null ? 0 : followed.partitions.get(id.index()).ownEpoch;
   }
 
+  /** When {@link #ownEpoch} began, by the wall clock. */
+  public long ownEpochAtMs(PartitionId id) {
+    followCatalog();
+    Followed followed = topics.get(id.topic());
+    return followed == null ? 0 : followed.partitions.get(id.index()).ownEpochAtMs;
+  }
+
   /** The topic's partitions that this node leads, and to which producers may still be turning. */
   public List<PartitionId> newLeads(int topic) {
     followCatalog();
@@ -252,6 +259,7 @@ public final class Leaders implements AutoCloseable {
     Set<Integer> predecessors = Set.of();
     long succeededAtMs;
     int ownEpoch;
+    long ownEpochAtMs;
 
     /** When each node last lost the lead, until that is long ago. */
     Map<Integer, Long> lostAtMs = Map.of();
@@ -305,6 +313,7 @@ public final class Leaders implements AutoCloseable {
             predecessors = Set.copyOf(former);
             succeededAtMs = nowMs;
             ownEpoch = now.getLeaderEpoch() - (leads(now) ? 0 : 1);
+            ownEpochAtMs = mirror.scheduler().wallClockMs();
           }
         }
         leaderSinceMs = nowMs;

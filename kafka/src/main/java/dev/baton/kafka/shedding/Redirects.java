@@ -233,17 +233,24 @@ public final class Redirects {
   }
 
   /**
-   * The leader epoch by which a producer has come to this node. One may hear of a seal first. But
-   * at a former leader it is far more likely not to have left yet.
+   * The change of leader that has brought a producer to this node.
+   *
+   * @param atMs when its epoch began, by the wall clock
    */
-  public int arrivalEpoch(PartitionId partition) {
+  public record Turn(int epoch, long atMs) {}
+
+  /**
+   * A producer may hear of a seal first. But at a former leader it is far more likely not to have
+   * left yet.
+   */
+  public Turn turnHere(PartitionId partition) {
     Route route = mirror.route(partition);
     return route != null
             && !isLedHere(route)
             && isComingHere(route)
             && !leaders.formerLeaders(partition).contains(self)
-        ? route.getLeaderEpoch() + 1
-        : leaders.ownEpoch(partition);
+        ? new Turn(route.getLeaderEpoch() + 1, mirror.scheduler().wallClockMs())
+        : new Turn(leaders.ownEpoch(partition), leaders.ownEpochAtMs(partition));
   }
 
   /** Whether a batch that comes here now is forwarded to another node. */
