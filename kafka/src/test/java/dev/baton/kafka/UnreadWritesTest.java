@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -19,11 +20,11 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -284,20 +285,17 @@ class UnreadWritesTest extends OnFakeRealm {
   @Test
   void aConnectionWhoseFirstBatchIsUnreadOutlastsALossOfLinks() throws Exception {
     try (var producer = newcomer()) {
-      var header = new RequestHeader(ApiKeys.PRODUCE, (short) 8, "app", 9);
-      var request = Samples.produce(0, Samples.batch(1_000));
-      var body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) 8);
-      producer.sendBytes(ByteBuffer.allocate(4).putInt(body.remaining()).array());
-      producer.sendBytes(Utils.toArray(body, 0, 100));
+      byte[] frame = frameOf(Samples.produce(0, Samples.batch(1_000)));
+      producer.sendBytes(Arrays.copyOf(frame, 104));
       ask(realm.fresh, "other", 0, 5).get();
 
       realm.run(() -> realm.fresh.cutOff = true);
       Thread.sleep(300);
       assertThat(realm.connections(realm.fresh)).isOne();
       realm.run(() -> realm.fresh.cutOff = false);
-      producer.sendBytes(Utils.toArray(body, 100, body.remaining() - 100));
+      producer.sendBytes(Arrays.copyOfRange(frame, 104, frame.length));
 
-      assertThat(producer.receiveFrame().getInt()).isEqualTo(header.correlationId());
+      assertThat(producer.receiveFrame().getInt()).isEqualTo(9);
       assertThat(endOffset(0)).isOne();
     }
   }
@@ -350,6 +348,59 @@ class UnreadWritesTest extends OnFakeRealm {
 
       assertThat(later).isNotDone();
     }
+  }
+
+  @Test
+  void aBacklogKeepsItsPlaceThoughItsPartitionComesBackBeforeItIsRead() throws Exception {
+    try (var producer = newcomer()) {
+      producer.call(Samples.produce(0, Samples.batch(1)), 8, ProduceResponseData.class);
+      lead(producer, 1, 6);
+      byte[] frame = frameOf(Samples.produce(0, Samples.batch(1)));
+      producer.sendBytes(Arrays.copyOf(frame, 20));
+      var endWhenConfirmed = ask(realm.fresh, "app", 0, 6);
+      Thread.sleep(1_000);
+      realm.reroute(Samples.TOPIC, 0, route -> route.setLeader(2).setLeaderEpoch(7));
+      realm.connections(realm.fresh);
+      realm.run(() -> realm.fresh.heldReplies = questions);
+
+      producer.sendBytes(Arrays.copyOfRange(frame, 20, frame.length));
+
+      realm.await(() -> !questions.isEmpty());
+      assertThat(realm.get(() -> realm.fresh.lastRequest).hasBarrier()).as("it waits").isFalse();
+      realm.skipMs(1_000);
+      assertThat(endWhenConfirmed.get()).isEqualTo(2);
+      sendAndAwaitQuestions(producer, 2);
+      assertThat(lastQuestion().getWriterEpoch()).as("a later batch").isEqualTo(7);
+    }
+  }
+
+  @Test
+  void orMovesOnOnceMore() throws Exception {
+    try (var producer = newcomer()) {
+      producer.call(Samples.produce(0, Samples.batch(1)), 8, ProduceResponseData.class);
+      lead(producer, 1, 6);
+      byte[] frame = frameOf(Samples.produce(0, Samples.batch(1)));
+      producer.sendBytes(Arrays.copyOf(frame, 20));
+      var _ = ask(realm.fresh, "app", 0, 6);
+      Thread.sleep(1_000);
+      realm.skipMs(11_000);
+      realm.reroute(Samples.TOPIC, 0, route -> route.setLeader(3).setLeaderEpoch(7));
+      realm.connections(realm.fresh);
+      var _ = ask(realm.fresh, "app", 0, 7);
+      Thread.sleep(1_000);
+      realm.run(() -> realm.fresh.heldReplies = questions);
+
+      producer.sendBytes(Arrays.copyOfRange(frame, 20, frame.length));
+
+      realm.await(() -> !questions.isEmpty());
+      assertThat(realm.get(() -> realm.fresh.lastRequest).hasBarrier()).as("it waits").isFalse();
+    }
+  }
+
+  private static byte[] frameOf(ProduceRequestData request) {
+    var header = new RequestHeader(ApiKeys.PRODUCE, (short) 8, "app", 9);
+    var body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) 8);
+    return ByteBuffer.allocate(4 + body.remaining()).putInt(body.remaining()).put(body).array();
   }
 
   private static void beginUpload(RawClient producer, String topic) throws IOException {

@@ -86,6 +86,8 @@ public final class ProducerTraffic {
   /** The epoch at which each connection last waited for each partition. */
   private final Map<Client, Map<PartitionId, Integer>> admitted = new WeakHashMap<>();
 
+  private final Leftovers leftovers;
+
   /** Those that were refused in a lull. A later batch must not be stored ahead of the retry. */
   private final Set<Arrival> sentOn = new HashSet<>();
 
@@ -94,6 +96,7 @@ public final class ProducerTraffic {
     this.mirror = mirror;
     this.scheduler = mirror.scheduler();
     this.redirects = redirects;
+    this.leftovers = new Leftovers(redirects);
     this.reconnects = new EarlyReconnects(scheduler, shared);
     clients.onConnect(reconnects::connected);
   }
@@ -118,7 +121,8 @@ public final class ProducerTraffic {
         overtakesItself(client) ? redirects.earlierLeaders(partition) : Set.of();
     if (isPrompt || !earlierLeaders.isEmpty()) {
       var admission =
-          new Admission(client, partition, redirects.turnHere(partition), numberOf(exchange));
+          new Admission(
+              client, partition, leftovers.turnOf(exchange, partition), numberOf(exchange));
       if ((last == null || last.turn.epoch() < admission.epoch()) && isFirst(admission)) {
         Runnable release =
             held.hold(client, partition, admission.turn(), admission.request(), write);
@@ -138,6 +142,10 @@ public final class ProducerTraffic {
     } else {
       write.run();
     }
+  }
+
+  Leftovers.Stay stayOf(PartitionId partition) {
+    return leftovers.new Stay(partition);
   }
 
   /** The request's place among all that its client has sent, if that shows. */

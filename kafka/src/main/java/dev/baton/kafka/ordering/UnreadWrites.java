@@ -58,19 +58,23 @@ public final class UnreadWrites {
   private record Asker(
       int writer, int topic, boolean knownForLong, boolean isLate, OptionalLong turnedAtMs) {}
 
+  private record Waiter(Leftovers.Stay stay, Runnable done) {}
+
   /** What one connection had sent when a question came. */
   private final class Backlog {
     final Client client;
     final Asker asker;
+    final List<Waiter> waiters;
     final long finishedBytesAtMost;
     final long untilMs;
     long checksLeft = DOUBTFUL_CHECKS;
     long turnsBehind;
     long settledAtMs = ClientProfile.NEVER;
 
-    Backlog(Client client, Asker asker) {
+    Backlog(Client client, Asker asker, List<Waiter> waiters) {
       this.client = client;
       this.asker = asker;
+      this.waiters = waiters;
       finishedBytesAtMost = client.finishedBytes() + BACKLOG_BYTES;
       long longestMs =
           ProducerTraffic.waitsAddUp(client) ? UnsequencedWrites.LONGEST_BACKLOG_MS : BACKLOG_MS;
@@ -97,6 +101,9 @@ public final class UnreadWrites {
               && client.profile().usage().mayUse(asker.topic())
               && traffic.holdsOnlyOlder(client, asker.turnedAtMs())
               && nowMs < untilMs;
+      if (isWorthWaiting) {
+        waiters.forEach(waiter -> waiter.stay().claim(client));
+      }
       return !isWorthWaiting && checksLeft-- == 0;
     }
   }
@@ -105,7 +112,7 @@ public final class UnreadWrites {
   private final Scheduler scheduler;
   private final Clients clients;
   private final ProducerTraffic traffic;
-  private Map<Asker, List<Runnable>> asked = new HashMap<>();
+  private Map<Asker, List<Waiter>> asked = new HashMap<>();
 
   public UnreadWrites(Mirror mirror, Clients clients, ProducerTraffic traffic) {
     this.traffic = traffic;
@@ -134,11 +141,13 @@ public final class UnreadWrites {
                 traffic.hasLeftLongAgo(partition),
                 question.turnedAtMs()),
             _ -> new ArrayList<>())
-        .add(() -> traffic.afterHeld(partition, question, confirm));
+        .add(
+            new Waiter(
+                traffic.stayOf(partition), () -> traffic.afterHeld(partition, question, confirm)));
   }
 
   private void startRound() {
-    Map<Asker, List<Runnable>> round = asked;
+    Map<Asker, List<Waiter>> round = asked;
     asked = new HashMap<>();
     scheduler.after(
         TURN_MS,
@@ -152,7 +161,7 @@ public final class UnreadWrites {
         });
   }
 
-  private void watch(Asker asker, List<Client> candidates, List<Runnable> round) {
+  private void watch(Asker asker, List<Client> candidates, List<Waiter> round) {
     candidates.forEach(Client::withdrawClose);
     long transitMs =
         candidates.stream()
@@ -160,12 +169,13 @@ public final class UnreadWrites {
             .mapToLong(UnreadWrites::transitMs)
             .max()
             .orElse(0);
-    List<Backlog> backlogs = candidates.stream().map(client -> new Backlog(client, asker)).toList();
+    List<Backlog> backlogs =
+        candidates.stream().map(client -> new Backlog(client, asker, round)).toList();
     // The first check is a turn later, lest this node has stalled and has not polled since.
     Runnable done =
         () -> {
           candidates.forEach(this::closeIfLeft);
-          round.forEach(Runnable::run);
+          round.forEach(waiter -> waiter.done().run());
         };
     scheduler.after(transitMs, () -> scheduler.after(TURN_MS, () -> check(backlogs, done)));
   }

@@ -254,7 +254,7 @@ public final class Redirects {
   }
 
   /** Whether a batch that comes here now is forwarded to another node. */
-  private boolean isPassedOn(PartitionId partition) {
+  public boolean isPassedOn(PartitionId partition) {
     Route route = mirror.route(partition);
     return route != null && !isLedHere(route) && !isComingHere(route);
   }

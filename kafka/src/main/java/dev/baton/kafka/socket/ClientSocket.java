@@ -166,6 +166,11 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   }
 
   @Override
+  public long readBytes() {
+    return readBytes;
+  }
+
+  @Override
   public boolean isAllAcknowledged() {
     return TcpState.of(this).isAllAcknowledged();
   }

@@ -74,6 +74,9 @@ public interface ClientStream extends TcpState {
   /** How many, before any decryption. It costs a system call if there are some. */
   long unreadBytes();
 
+  /** How many have been read so far, counted in the same way. */
+  long readBytes();
+
   /** How much longer round trips have lately been than the shortest, which distance explains. */
   int queueDelayMicros();
 

@@ -273,6 +273,11 @@ public final class Client {
     return finishedBytes;
   }
 
+  /** All that has reached this machine, read or not. It may cost a system call. */
+  public long arrivedBytes() {
+    return connection.arrivedBytes();
+  }
+
   /** Whether a request that has arrived has yet to start. */
   public boolean hasBacklog() {
     return held != null || connection.hasBacklog();

@@ -84,6 +84,9 @@ final class Connection implements ClientStream.Owner {
   /** What has been read, and could not start at once. */
   private @Nullable ByteBuf unread;
 
+  /** What has been read, and is about to join that. */
+  private int untakenBytes;
+
   /** Most connections never need it. */
   private @Nullable SlowTransfers slowTransfers;
 
@@ -157,6 +160,10 @@ final class Connection implements ClientStream.Owner {
     return writes;
   }
 
+  long arrivedBytes() {
+    return socket.readBytes() + socket.unreadBytes();
+  }
+
   private long unstartedBytes() {
     return (unread == null ? 0 : unread.readableBytes()) + socket.unreadBytes();
   }
@@ -173,7 +180,9 @@ final class Connection implements ClientStream.Owner {
       makeRoom(unread, taken, missing);
       unread.writeBytes(bytes.slice(bytes.position(), taken));
       bytes.position(bytes.position() + taken);
+      untakenBytes = bytes.remaining();
       startRequests();
+      untakenBytes = 0;
     }
     if (bytes.hasRemaining()) {
       startRequests(bytes);
@@ -438,7 +447,8 @@ final class Connection implements ClientStream.Owner {
       } else {
         int limit = bytes.limit();
         int end = bytes.position() + RequestCodec.PREFIX_BYTES + size;
-        startRequest(phase, bytes.position(end - size).limit(end));
+        long position = socket.readBytes() - untakenBytes - bytes.remaining();
+        startRequest(phase, bytes.position(end - size).limit(end), position);
         bytes.limit(limit).position(end);
         if (writes != null) {
           writes.advance(RequestCodec.PREFIX_BYTES + size);
@@ -568,7 +578,7 @@ final class Connection implements ClientStream.Owner {
     return size;
   }
 
-  private void startRequest(ConnectionPhase phase, ByteBuffer frame) {
+  private void startRequest(ConnectionPhase phase, ByteBuffer frame, long position) {
     int size = takeReservation();
     Exchange exchange;
     int work;
@@ -595,6 +605,7 @@ final class Connection implements ClientStream.Owner {
         exchange.bytesSentAhead = answers.takePrompts();
       }
       exchange.hasCrossedClose = isDropped;
+      exchange.position = position;
       exchange.arrivedAfterMs = arrivals.afterMs();
       exchange.work = request.api().handler().prepare(exchange, request.body());
       if (request.body() instanceof Api.WithBatches write) {

@@ -46,6 +46,7 @@ public final class Exchange implements Sender, Runnable {
   int partitionBytes;
   int writingWork;
   long arrivedAfterMs;
+  long position;
 
   /** For a write, when it reached the socket. See {@link WaitingWrites}. */
   long waitingSinceMs = NO_WRITE;
@@ -93,6 +94,11 @@ public final class Exchange implements Sender, Runnable {
 
   public Client client() {
     return client;
+  }
+
+  /** Where it began among {@link Client#arrivedBytes}. Under TLS this errs on the high side. */
+  public long position() {
+    return position;
   }
 
   public Header header() {

@@ -149,6 +149,7 @@ public final class TcpConnection {
   }
 
   private final class NodeEnd implements ClientStream {
+    private long readBytes;
     private final Executor loop;
     private final Owner owner;
     private final List<ByteBuffer> unflushed = new ArrayList<>();
@@ -192,6 +193,11 @@ public final class TcpConnection {
     @Override
     public long unreadBytes() {
       return unread.stream().mapToLong(ByteBuffer::remaining).sum();
+    }
+
+    @Override
+    public long readBytes() {
+      return readBytes;
     }
 
     @Override
@@ -276,6 +282,7 @@ public final class TcpConnection {
       while (open && (reading || hungUp) && hasUnread()) {
         process.charge(1);
         path.onRead(unread.element());
+        readBytes += unread.element().remaining();
         owner.received(unread.remove());
       }
       if (hungUp) {
