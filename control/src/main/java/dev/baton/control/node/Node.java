@@ -237,6 +237,7 @@ public final class Node {
     diskWatch =
         new DiskWatch(scheduler, host.journal(), directory, peers, turnBack, host.observer());
     calls = new Calls(host);
+    replicas.setBacklogs(calls::awaitsBacklog);
     unsequenced = new UnsequencedWrites(host, calls);
     shared = new SharedState(host, replicas, calls);
     catalog = new CatalogCopy(replicas, shared);

@@ -190,6 +190,11 @@ public final class Calls {
     formerLeaders.await(partition, question, done);
   }
 
+  /** Whether a producer waits here while that former leader reads its earlier batches. */
+  public boolean awaitsBacklog(int node, PartitionId partition) {
+    return formerLeaders.hasBacklog(node, partition);
+  }
+
   /** Waits for the plain batches that are under way here to the partitions of that member. */
   void afterBatchesThatNeed(int member, Runnable done) {
     awaitBatches(member, lastId, host.scheduler().nowMs() + LastWrites.LONGEST_WAIT_MS, done);

@@ -10,9 +10,11 @@ import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -40,12 +42,16 @@ final class FormerLeaders {
    */
   private static final long LAST_TIMEOUT_MS = 600_000;
 
+  /** Longer than a confirmation takes where there is no backlog. */
+  private static final long BACKLOG_AFTER_MS = 1_000;
+
   private record Key(int node, PartitionId partition, int writer) {}
 
   private final Host host;
   private final NumberedCalls numbered;
   private final SequencedSet<Key> fenced = new LinkedHashSet<>();
   private final Set<Key> beingLifted = new HashSet<>();
+  private final Map<PartitionId, Set<Wait>> waits = new HashMap<>();
   private final Set<Integer> silent = new LinkedHashSet<>();
 
   FormerLeaders(Host host, NumberedCalls numbered) {
@@ -57,6 +63,7 @@ final class FormerLeaders {
   void await(PartitionId partition, AwaitEarlierWrites question, Runnable done) {
     int node = question.node();
     var wait = new Wait(new Key(node, partition, question.writer()), done);
+    waits.computeIfAbsent(partition, _ -> new HashSet<>()).add(wait);
     long leftMs = numbered.patienceMs(node, partition) - host.directory().downForMs(node);
     if (leftMs > 0) {
       wait.limit = host.scheduler().after(leftMs, wait::endUnlessUp);
@@ -64,6 +71,13 @@ final class FormerLeaders {
     } else {
       host.scheduler().soon(() -> wait.end(false));
     }
+  }
+
+  boolean hasBacklog(int node, PartitionId partition) {
+    Set<Wait> open = waits.get(partition);
+    long askedByMs = host.scheduler().nowMs() - BACKLOG_AFTER_MS;
+    return open != null
+        && open.stream().anyMatch(wait -> wait.key.node() == node && wait.sinceMs <= askedByMs);
   }
 
   /** A producer that leaves a silent node at its own timeout comes too late to be awaited. */
@@ -125,6 +139,7 @@ final class FormerLeaders {
   private final class Wait {
     final Key key;
     final Runnable done;
+    final long sinceMs = host.scheduler().nowMs();
     Scheduler.Timer limit = () -> {};
     boolean over;
 
@@ -145,6 +160,8 @@ final class FormerLeaders {
     void end(boolean confirmed) {
       if (!over) {
         over = true;
+        waits.computeIfPresent(
+            key.partition(), (_, open) -> open.remove(this) && open.isEmpty() ? null : open);
         limit.cancel();
         if (!confirmed) {
           fence(key);

@@ -4,6 +4,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
+import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
@@ -43,6 +44,8 @@ final class Handoff {
   /** A member that only its relay finds late is not judged slow, yet is fed as if it were. */
   private static final long MINORITY_WAIT_MS = 3_000;
 
+  private static final long BACKLOG_CHECK_MS = 250;
+
   /** A node that has a copy of the catalog serves by then, even in a cut. */
   static final long LONGEST_START_MS = 10_000;
 
@@ -67,6 +70,7 @@ final class Handoff {
   private List<Integer> unreached = List.of();
 
   private boolean othersHaveTold;
+  private Scheduler.Timer backlogCheck = () -> {};
 
   Handoff(Replica replica) {
     this.replica = replica;
@@ -183,7 +187,10 @@ final class Handoff {
   }
 
   Optional<Leg> nextLegIfReady() {
-    if (next == null || !isLapOver(next) || (isPaced && !replica.renewals().admits(replica))) {
+    if (next == null
+        || awaitsBacklog(next)
+        || !isLapOver(next)
+        || (isPaced && !replica.renewals().admits(replica))) {
       return Optional.empty();
     }
     // The bar drops with time, so that a slow link or disk delays a handoff but cannot prevent it.
@@ -199,6 +206,19 @@ final class Handoff {
     boolean planned = Routes.seats(next).equals(replica.route().getPlanned());
     replica.report(planned ? Observer.Event.SEALED : Observer.Event.RENEWED);
     return Optional.of(next.toBuilder().setSealedAtMs(host.scheduler().wallClockMs()).build());
+  }
+
+  /**
+   * A former leader must not lead again until it has passed on its producers' backlog. It could not
+   * tell those batches from the ones that they would then send it, nor keep them in order.
+   */
+  private boolean awaitsBacklog(Leg leg) {
+    if (!replica.hasBacklogAt(leg.getMembers(0).getNode())) {
+      return false;
+    }
+    backlogCheck.cancel();
+    backlogCheck = host.scheduler().after(BACKLOG_CHECK_MS, this::wakeIfWaiting);
+    return true;
   }
 
   private @Nullable Leg renewalRoundACut(Route route) {

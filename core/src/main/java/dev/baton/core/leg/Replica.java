@@ -559,6 +559,10 @@ public final class Replica {
     return replicas.elections();
   }
 
+  boolean hasBacklogAt(int node) {
+    return replicas.hasBacklog(node, id());
+  }
+
   Window renewals() {
     return replicas.renewals();
   }

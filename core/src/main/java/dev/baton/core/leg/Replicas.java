@@ -33,6 +33,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ public final class Replicas {
   private final LinkResets resets;
   private final Window elections;
   private final Window renewals;
+  private BiPredicate<Integer, PartitionId> backlogs = (_, _) -> false;
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
   private int loaded;
@@ -402,6 +404,15 @@ public final class Replicas {
 
   Window elections() {
     return elections;
+  }
+
+  /** The test says whether a former leader is still reading a backlog of a partition's batches. */
+  public void setBacklogs(BiPredicate<Integer, PartitionId> test) {
+    backlogs = test;
+  }
+
+  boolean hasBacklog(int node, PartitionId partition) {
+    return backlogs.test(node, partition);
   }
 
   Window renewals() {

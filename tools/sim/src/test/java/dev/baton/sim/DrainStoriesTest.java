@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Maintenance.StopCheck;
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.BarrierRequest.AwaitEarlierWrites;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
@@ -75,6 +76,30 @@ class DrainStoriesTest extends MaintenanceStories {
     assertThat(reasonsNotToStop(leader(), follower(0)).getFirst())
         .startsWith("634 partitions")
         .contains("no quorum");
+  }
+
+  @Test
+  void aLeadReturnsToItsNodeOnlyOnceThatHasReadItsBacklog() {
+    start(3, 0, 9);
+    scenario.write(partition, 20);
+    scenario.runFor(20_000);
+    Machine first = leader();
+    drain(first);
+    awaitSafeToStop(first);
+    var confirmations = new ArrayList<Runnable>();
+    first.process().broker().setIntake((_, _, done) -> confirmations.add(done));
+    var question = new AwaitEarlierWrites(first.id(), 77).toRequest().toBuilder().setWriter(77);
+    for (var each : scenario.clients().partitions()) {
+      scenario.leader(each).process().broker().call(each, question.build(), _ -> {});
+    }
+    scenario.runFor(2_000);
+
+    order((core, done) -> core.undrain(ids(first), done));
+    scenario.runFor(40_000);
+
+    assertThat(ownLeads(first)).isZero();
+    confirmations.forEach(Runnable::run);
+    assertThat(realm.timeline().runUntil(() -> ownLeads(first) > 0, 1_000)).isTrue();
   }
 
   @Test
