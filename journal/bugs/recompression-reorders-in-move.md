@@ -18,10 +18,12 @@
 **Cost.** A producer waits behind a saturated namesake on the same topic for as long as that one's backlog lasts, up to those limits. In those 6 minutes a new
 connection's first batch for each moved partition takes a round trip between nodes more. A drain waits up to 90 s for a plain producer that never catches up.
 
-**What remains.** A backlog that outlasts the limit. One whose connection has so far written only other topics gets 2 s, as does one that is itself held for a
-partition that has come the other way. librdkafka can still refresh by itself in the milliseconds in which a close is on its way.
+**What remains.** A backlog that outlasts the limit. One whose connection has so far written only other topics gets 2 s, as does one that is itself held by a
+later change of leader. librdkafka can still refresh by itself in the milliseconds in which a close is on its way.
 
 Three older cases stay too, each with its expected failure. A batch that reaches the old leader after it has confirmed, or that was sent before a leader in between,
 looks like a batch that must not be awaited. And an idle Java producer can start a burst across its close. Each drain could wait 5 minutes for its own refresh instead, which was not tried.
+
+**It came back** in [another form](second-change-reorders-backlog.md).
 
 **Tests.** The last four of `UnreadWritesTest`, and `DetoursTest.aProducerThatAwaitsItsAnswersHasArrived`.
