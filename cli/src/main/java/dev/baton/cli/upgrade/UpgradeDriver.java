@@ -5,15 +5,18 @@ import dev.baton.cli.console.Failure;
 import dev.baton.cli.operate.Admin;
 import dev.baton.cli.operate.Polling;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
+import dev.baton.core.api.RealmStatus.NodeStatus;
 import dev.baton.core.api.UpgradeStatus;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import dev.baton.server.MaintenanceClient;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -22,6 +25,9 @@ import java.util.function.Consumer;
 /** Runs an upgrade to its end. It keeps nothing that a later run would need. */
 public final class UpgradeDriver {
   private static final int MAX_REASON_CHARS = 500;
+
+  /** Well below the silence after which another command may take the upgrade over. */
+  private static final Duration ASIDE_TIMEOUT = Duration.ofSeconds(3);
 
   private final Admin admin;
   private final MaintenanceClient realm;
@@ -92,6 +98,9 @@ public final class UpgradeDriver {
         boolean restarting = !restarting().isEmpty();
         reportFailedRestart();
         UpgradeStatus status = realm.advanceUpgrade(request.driver(), restarting);
+        if (status.state().equals("running") && status.step().equals("renewing")) {
+          status = askNewestBuild(restarting, onProgress).orElse(status);
+        }
         if (!status.state().equals("running")) {
           return status;
         }
@@ -105,6 +114,32 @@ public final class UpgradeDriver {
         onProgress.accept("Waiting: " + obstacle);
       }
       silence.pauseOrFail(obstacle);
+    }
+  }
+
+  /**
+   * A node before release 0.12.0 keeps a wave in "renewing" for copies that only the next step can
+   * bring, so a newer one is asked too. No node is stopped in that step. The command may have no
+   * way to that node's own address, which must not end the upgrade.
+   */
+  private Optional<UpgradeStatus> askNewestBuild(boolean restarting, Consumer<String> onProgress) {
+    try {
+      List<NodeStatus> nodes =
+          admin.client().status().clusters().stream()
+              .filter(cluster -> cluster.name().equals(request.cluster()))
+              .flatMap(cluster -> cluster.nodes().stream())
+              .filter(node -> node.stage().equals("serving"))
+              .sorted(Comparator.comparingInt(NodeStatus::maxFeatureLevel))
+              .toList();
+      if (nodes.isEmpty()
+          || nodes.getFirst().maxFeatureLevel() == nodes.getLast().maxFeatureLevel()) {
+        return Optional.empty();
+      }
+      var newest = new MaintenanceClient(admin.client().at(nodes.getLast().admin(), ASIDE_TIMEOUT));
+      return Optional.of(newest.advanceUpgrade(request.driver(), restarting));
+    } catch (AdminException failure) {
+      onProgress.accept("No answer from a node of the newest build: " + Failure.describe(failure));
+      return Optional.empty();
     }
   }
 
