@@ -347,6 +347,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [An upgrade can cost kafkajs an abort](upgrade-refuses-kafkajs-offsets.md)
 - [An upgrade forgot that a disk had been turned back](upgrade-forgets-turned-back-disk.md)
 - [An upgrade from 0.1.0 can fail one asynchronous commit](upgrade-from-first-release-fails-a-commit.md)
+- [An upgrade from 0.11.0 halted at its first node](old-node-judges-renewal.md)
 - [An upgrade never began where writes always took over 1 s](upgrade-waits-for-slow-disks.md)
 - [Another client's slow upload stalled writes in a move](slow-upload-stalls-moved-writes.md)
 - [At its groups' cut, Kafka 3.9 can say that a group has no offset](kafka-39-tells-of-no-offset.md)
