@@ -195,6 +195,24 @@ class RegionStoriesTest extends OperatorStories {
     assertThat(route().getCopyPaused()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPausedCopyGivesWayToARepairAndTheMoveGoesOn(boolean isLeader) {
+    begin(Layout.roomy(6, 3), 1, HISTORY, 80);
+    start(move(LIMIT, false));
+    awaitCrossed(HISTORY / 2);
+    scenario.order("pause", Operator::pauseMove);
+    scenario.runUntil("it is paused", () -> route().getCopyPaused());
+    int dead = (isLeader ? leader() : follower(0)).id();
+
+    realm.machine(dead).kill();
+
+    scenario.runUntil("the repair", () -> !Routes.nodes(route().getLeg()).contains(dead));
+    assertThat(route().getLeg().getCluster()).isEqualTo(OLD);
+    scenario.order("resume", Operator::resumeMove);
+    awaitOpenOn(NEW);
+  }
+
   private void pauseInMidCopy() {
     begin(1, HISTORY);
     start(move(LIMIT, false));
