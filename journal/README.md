@@ -49,16 +49,20 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Draining by proxy](proxy-or-source.md): who serves history that the target has yet to copy.
 - [Proof and gates](proof-and-gates.md): a move's report is written at the seal.
 - [Standbys and waves](standbys-and-waves.md): holding a release, and undoing one wave.
+- [Why the way back did not end](the-way-back.md): one laggard cost every standby its entries, and handoffs waited for releases.
 - [The signpost](signpost.md): keeping old addresses alive, and the clients that hold up retirement.
 - [Upgrading in place](upgrade-in-place.md): who drains a node, and where the feature level lives.
 - [Stand-ins for an upgrade's wave](stand-ins-in-an-upgrade.md): outliving one more fault, with no copy.
-- [Which builds run beside each other](old-builds.md): a rolling upgrade starts from level 5.
+- [An upgrade by zones, short of room](upgrades-short-of-room.md): three causes of its waits.
+- [Which builds run beside each other](old-builds.md): why a rolling upgrade has an oldest level.
+- [Feature level 10 is the floor](the-floor.md): old disks open, and the realm raises itself before it serves.
 - [Where a move's second went](waits-in-a-move.md): the causes of the worst waits.
 - [Adopting a Kafka cluster](adopting-kafka.md): an envoy with no state, the pace of cuts, and what is missing.
 - [Which releases of Kafka are adopted](adopting-releases.md): faults on each line from 3.7 to 4.4.
 - [Adopting Kafka's logins](adopting-logins.md): mutual TLS, PLAIN and OAuth, and a check that needs no node.
 - [Adopting Kafka as a client](adopting-as-a-client.md): forwarding, the cut and writing back, with their crash stories.
 - [Polling a source](polling-a-source.md): a view of Kafka with no metadata log.
+- [Knowing where a fronted Kafka ends](kafkas-end.md): at a cut, a release and a retirement.
 - [Fencing a source](fencing-a-source.md): ACLs against direct writers, and a group that lives on one side.
 - [Adopting Kafka's groups](adopting-groups.md): lock first and keep no state, and a wrong answer on Kafka 3.9.
 - [What clients see of an adoption](adopting-clients.md): a missed 3 s, returns in groups, and why one asynchronous commit must fail.
@@ -77,6 +81,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [Slow nodes](slow-nodes.md): finding a node that runs but makes others wait, and working round it.
 - [Shedding leads](shedding-leads.md): a node that falls behind acts by itself, and two forms that did harm.
+- [Waiting for a restart](waiting-for-a-restart.md): when a dead member is replaced.
 - [The room of a loop](room-of-a-loop.md): why the share of time with work misleads.
 - [Moves round weak nodes](moves-round-weak-nodes.md), and on one machine.
 - [Silent nodes](silent-nodes.md): freeing the clients of a frozen node.
@@ -84,6 +89,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Admission on an overloaded node](admission.md): bounding the work that clients hand to the protocol loop.
 - [What the new flow control replaced](what-the-redesign-replaced.md): four rules, and the count of classes and constants.
 - [Short of room, measured](short-of-room-measured.md): every run on rationed nodes, beside what is required.
+- [Kills and surges on full disks](kills-and-surges-on-full-disks.md): what the model had wrong, and what is left.
 - [Credit](credit.md): a short node slows all who feed it, and live writes come first.
 - [An outage among many partitions](an-outage-among-many-partitions.md): elections, renewals and timers at 100,000.
 - [Overload](overload.md): one model of each node's room, and one budget for all reactions to slowness.
@@ -131,6 +137,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Cache misses](cache-misses.md): why the protocol loop's profile was flat.
 - [A record is encoded once](encode-once.md): pooled bytes through the log, the journal and the links.
 - [What did not make the protocol loop faster](waiting-for-memory.md): what was tried after that, and dropped.
+- [One plan of memory](one-plan-of-memory.md): state fits the heap, and load does not.
 - [A cheaper batch](a-cheaper-batch.md): overlapping cache misses, fewer syncs, and what sets the p99.
 - [The beat between peers](peer-pacing.md): fewer packets as queues grow.
 - [The data path, measured](the-data-path-measured.md): its roofline, and what each setting gained.

@@ -85,6 +85,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A full member that had missed no record made its partition renew without end](full-member-renews-for-ever.md)
 - [A full segment that was cut short counted as a copy for up to a week](cut-segment-counts-as-a-copy.md)
 - [A group skipped records when its commit crossed to a log that differed](commit-crosses-differing-logs.md)
+- [A group that first committed on Kafka after the release was lost](group-comes-after-the-release.md)
 - [A group whose offsets had been deleted was never swept](emptied-group-never-swept.md)
 - [A group with an odd id halted its coordinator at every sweep](unwritable-group-halts-every-sweep.md)
 - [A halting upgrade killed its restart command](halt-kills-restart-command.md)
@@ -232,6 +233,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A running consumer skipped the first records of a recreated topic](recreated-topic-silently-skipped.md)
 - [A running librdkafka consumer stopped, or skipped, when its topic was created anew](recreated-topic-stalls-librdkafka.md)
 - [A scheduled batch whose time was past got an offset](past-batch-gets-offset.md)
+- [A second change of leader reordered a backlog](second-change-reorders-backlog.md)
 - [A second process with a live node's id left the real node cut off](twin-leaves-node-unreachable.md)
 - [A second recovery from the same backup used the same offsets](second-restore-reuses-offsets.md)
 - [A short cut stopped kafka-go's groups for 43 s](cut-off-node-names-itself-coordinator.md)
@@ -352,6 +354,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Another client's slow upload stalled writes in a move](slow-upload-stalls-moved-writes.md)
 - [At its groups' cut, Kafka 3.9 can say that a group has no offset](kafka-39-tells-of-no-offset.md)
 - [Baton went on allowing everything after Kafka had got an authorizer](allow-all-outlives-open-kafka.md)
+- [Baton's membership on Kafka did harm after it had left](fence-outlives-leaving.md)
 - [Before `retire`, Baton acknowledged a revocation and did not enforce it](revocation-waits-for-one-link.md)
 - [Before `retire`, a deletion that its client had given up destroyed the recreated topic](relayed-deletion-arrives-late.md)
 - [Before `retire`, writes to a recreated topic went to the deleted one](recreated-topic-writes-go-to-deleted-one.md)
@@ -407,6 +410,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Large batches ran through a small disk's reserve](large-batches-overrun-reserve.md)
 - [Large scheduled messages that fell due behind small ones killed one leader after another](small-then-large-scheduled-kill-leaders.md)
 - [Leaving Baton brought deleted records back](leaving-revives-deleted-records.md)
+- [Leaving Baton undid a rewind, or made a group read again](leaving-undoes-a-rewind.md)
 - [Listing what abandon would do deleted the last copy](plain-abandon-deletes-last-copy.md)
 - [Listing what recover would do deleted the best copy](plain-recover-deletes-last-copy.md)
 - [Look-ups by time killed every node](offsets-for-times-fills-heap.md)
