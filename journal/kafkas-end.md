@@ -19,7 +19,7 @@ A realm that is [only a client of Kafka](adopting-as-a-client.md) takes three st
 Only a group's move makes do with the high watermark, as no consumer has read more.
 
 **E2. A batch is logged, with its records, before it goes to Kafka. `Adopt` is refused until each such batch is settled** (`ForwardLog`). A new leader sends those that it inherits.
-A batch is settled by its import, by a later epoch of its producer, or by Kafka's refusal. Kafka then takes no late copy of it. A leader that is cut off logs nothing, and so sends nothing new.
+A batch is settled by its import, by [its deletion on Kafka](bugs/batch-deleted-on-kafka-blocks-cut.md), by a later epoch of its producer, or by Kafka's refusal. Kafka then takes no late copy of it. A leader that is cut off logs nothing, and so sends nothing new.
 Hence any batch on Kafka after the cut that Baton neither wrote back nor has is direct. This needs feature level 14.
 
 **E3. Leaders read Kafka until `retire`.** After a truncation they read again from where it began, and pass over the epochs that they have seen.

@@ -144,7 +144,7 @@ digits and `_ . : -` are substituted, so read any other value from its variable.
 | Level 14 | A paused move that keeps its copies | `copy_paused` in plans and routes |
 | Level 14 | Batches that are forwarded to a fronted Kafka | The `forward` and `drop_forwarded` entries, the state's `forwarded`, and `same_epoch` |
 | Level 14 | Copies of the offsets of groups that are still on Kafka | A group shard's `back_up` and `settle` calls |
-| Level 14 | Batches that are forwarded to Kafka | The `front` entries `forward` and `drop_forwarded`, and a partition's `forwarded` |
+| Level 14 | Batches that are forwarded to Kafka | The `front` entries `forward` and `drop_forwarded`, an import's `deleted`, and a partition's `forwarded` |
 | Level 14 | Moves | `copy_paused` of plans and routes |
 | Level 14 | Offsets of groups that are still on Kafka | A group shard's `source` calls `back_up` and `settle`. At any level, a commit's `rewound_from`, and `lowered`, `only_assigns` and `was_left` in the keys `ff1a`, which earlier builds ignore |
 

@@ -15,6 +15,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A backlog made Sarama exceed the size of a request](sarama-burst-over-request-limit.md)
 - [A bad journal stopped writes on a disk that had room](bad-journal-refuses-writes.md)
 - [A batch at a node that leads again can be overtaken](returning-leader-is-overtaken.md)
+- [A batch that Kafka deleted before its import was never answered, and blocked the cut](batch-deleted-on-kafka-blocks-cut.md)
 - [A batch that waited in its leader was called not stored](waiting-batch-called-not-stored.md)
 - [A batch that went wrong in one node was stored by all](leader-damage-spreads.md)
 - [A batch that went wrong on its way to a disk was served](W10-damaged-batch-served.md)

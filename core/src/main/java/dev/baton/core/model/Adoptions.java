@@ -5,6 +5,7 @@ import static dev.baton.core.model.CleanupPolicy.SEGMENT_BYTES;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.GroupOrder;
+import dev.baton.core.proto.ImportOrBuilder;
 import dev.baton.core.proto.ImportState;
 import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.Move;
@@ -12,6 +13,8 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.UpstreamOrBuilder;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Questions about the Apache Kafka cluster that a realm takes over, if it has one. */
 public final class Adoptions {
@@ -236,5 +239,20 @@ public final class Adoptions {
     return Routes.hasKafkasEpochs(route)
         && (upstream.getPhase() != Upstream.Phase.ADOPTED
             || upstream.getBatonLeader() != route.getLeader());
+  }
+
+  /** Kafka's log start, but not past the first batch's, as a batch is stored whole. */
+  public static long expiredBefore(ImportOrBuilder batches) {
+    long first =
+        batches.getBatchesCount() > 0
+            ? batches.getBatches(0).getBaseOffset()
+            : batches.getFromOffset();
+    return Math.min(batches.getLogStartOffset(), first);
+  }
+
+  /** The batches that Kafka deleted unread, and then those that were read. */
+  public static List<KafkaBatch> storedByKafka(ImportOrBuilder batches) {
+    return Stream.concat(batches.getDeletedList().stream(), batches.getBatchesList().stream())
+        .toList();
   }
 }

@@ -74,6 +74,9 @@ final class Forwarder {
     final List<Consumer<Reply>> waiters = new ArrayList<>(1);
     State state = State.WAITING;
 
+    /** Kafka's, once it is stored. */
+    long offset;
+
     /** Or logged, in which case a later leader sends it. */
     boolean wasSent;
 
@@ -95,6 +98,17 @@ final class Forwarder {
           && (batch.getFingerprint() == fingerprint
               || batch.getFingerprint() == 0
               || fingerprint == 0);
+    }
+
+    KafkaBatch header() {
+      return KafkaBatch.newBuilder()
+          .setBaseOffset(offset)
+          .setCount(batch.getCount())
+          .setProducerId(batch.getProducerId())
+          .setProducerEpoch(batch.getProducerEpoch())
+          .setFirstSequence(batch.getFirstSequence())
+          .setFingerprint(batch.getFingerprint())
+          .build();
     }
 
     boolean isFollowedBy(Records next) {
@@ -215,6 +229,15 @@ final class Forwarder {
         || (batch.hasProducerId() && logged.has(ForwardedBatch.of(batch)));
   }
 
+  /** The headers of the unanswered batches that Kafka says it has stored before the offset. */
+  List<KafkaBatch> storedBefore(long offset) {
+    return lines.values().stream()
+        .flatMap(List::stream)
+        .filter(it -> it.state == State.STORED && it.offset < offset)
+        .map(Pending::header)
+        .toList();
+  }
+
   /** These have committed. */
   void onImported(List<KafkaBatch> batches) {
     var advanced = new LinkedHashSet<Long>();
@@ -318,8 +341,9 @@ final class Forwarder {
   private void onAppended(Pending pending, Appended appended) {
     pending.isOutOfSequence = appended instanceof OutOfSequence;
     switch (appended) {
-      case Stored _ -> {
+      case Stored(long offset) -> {
         failure.onPassed();
+        pending.offset = offset;
         pending.state = State.STORED;
         sendNext(pending.batch.getProducerId());
       }

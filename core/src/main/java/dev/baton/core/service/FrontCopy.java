@@ -182,9 +182,9 @@ final class FrontCopy {
     logStart = Math.max(logStart, got.logStartOffset());
     Import.Builder entry = entryOf(from, got, isHistory);
     // Kafka's log can start within a batch, so a new start waits for the batch that holds it.
-    boolean hasStart =
-        from == got.highWatermark() && Math.min(logStart, from) > partition.data().startOffset();
-    if (entry.getBatchesCount() == 0 && !hasStart) {
+    boolean hasStart = Math.min(logStart, from) > partition.data().startOffset();
+    boolean hasDeletion = from == got.highWatermark() && (hasStart || entry.getDeletedCount() > 0);
+    if (entry.getBatchesCount() == 0 && !hasDeletion) {
       onLevelWith(got);
       then.run();
       return;
@@ -202,7 +202,7 @@ final class FrontCopy {
           node.fetched.giveBack(bytes);
           if (Replies.isOk(reply)) {
             epochs.onRead(entry.getBatchesList());
-            forwarder.onImported(entry.getBatchesList());
+            forwarder.onImported(Adoptions.storedByKafka(entry));
             onLevelWith(got);
             waits.onAdvanced();
           } else {
@@ -239,6 +239,9 @@ final class FrontCopy {
               && batch.getMaxTimestamp() < expiredMs;
       entry.addBatches(isForgotten ? batch.toBuilder().clearProducerId().build() : batch);
       entry.setHasDirect(entry.getHasDirect() || isDirect);
+    }
+    if (node.logsForwards()) {
+      entry.addAllDeleted(forwarder.storedBefore(Adoptions.expiredBefore(entry)));
     }
     return entry;
   }

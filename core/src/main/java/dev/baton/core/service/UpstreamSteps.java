@@ -112,7 +112,10 @@ record UpstreamSteps(
 
   private int levelOf(UpstreamChange change) {
     FrontChange step = change.getFront();
-    if (step.hasForward() || step.hasDropForwarded() || step.getDiverge().hasSameEpoch()) {
+    if (step.hasForward()
+        || step.hasDropForwarded()
+        || step.getDiverge().hasSameEpoch()
+        || change.getImport().getDeletedCount() > 0) {
       return FeatureLevel.LOGGED_FORWARDS;
     }
     return replica.route().getUpstream().getFronted()

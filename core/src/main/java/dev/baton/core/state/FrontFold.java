@@ -67,7 +67,7 @@ record FrontFold(Route.Builder route, DataContent data, ImportFold imports) {
     imports.append(own.build());
     if (data.imports().getForwardedCount() > 0) {
       settle(
-          fetched.getBatchesList().stream()
+          Adoptions.storedByKafka(fetched).stream()
                   .filter(KafkaBatch::hasProducerId)
                   .map(ForwardedBatch::of)
                   .collect(Collectors.toSet())

@@ -14,7 +14,9 @@ import dev.baton.core.proto.ImportState;
 import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.KafkaProducer;
 import dev.baton.core.proto.Marker;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Transaction;
 import dev.baton.core.proto.Trim;
 import java.util.HashSet;
@@ -97,7 +99,8 @@ final class ImportFold {
     } else {
       next.clearMisreadTo();
     }
-    trim(expiredBefore(batches));
+    trim(Adoptions.expiredBefore(batches));
+    batches.getDeletedList().forEach(it -> noteDeleted(it, batches.getAppendTimeMs()));
     for (KafkaBatch batch : batches.getBatchesList()) {
       if (batch.getLeaderEpoch() > data.epochStarts().before(Long.MAX_VALUE)) {
         data.epochStarts().begin(batch.getLeaderEpoch(), batch.getBaseOffset());
@@ -184,6 +187,22 @@ final class ImportFold {
     }
   }
 
+  /** Its retry gets its offset, and the next batch is no gap. No producer is set back by it. */
+  private void noteDeleted(KafkaBatch batch, long nowMs) {
+    Reply verdict =
+        data.producers()
+            .verdictOn(
+                Records.newBuilder()
+                    .setProducerId(batch.getProducerId())
+                    .setProducerEpoch(batch.getProducerEpoch())
+                    .setFirstSequence(batch.getFirstSequence())
+                    .setCount(batch.getCount())
+                    .build());
+    if (verdict == null || verdict.getStatus() == Status.SEQUENCE_GAP) {
+      noteProducer(batch, nowMs);
+    }
+  }
+
   private void noteProducer(KafkaBatch batch, long nowMs) {
     if (batch.hasProducerId() && batch.getFirstSequence() >= 0) {
       data.stampedAhead().note(batch.getProducerId(), batch.getMaxTimestamp(), nowMs);
@@ -245,14 +264,5 @@ final class ImportFold {
     if (beforeOffset > data.startOffset()) {
       data.trim(Trim.newBuilder().setBeforeOffset(beforeOffset).build());
     }
-  }
-
-  /** Kafka's log start, but not past the first batch's, as a batch is stored whole. */
-  private static long expiredBefore(Import batches) {
-    long first =
-        batches.getBatchesCount() > 0
-            ? batches.getBatches(0).getBaseOffset()
-            : batches.getFromOffset();
-    return Math.min(batches.getLogStartOffset(), first);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
@@ -14,6 +15,7 @@ import dev.baton.sim.adoption.Writer;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -128,6 +130,44 @@ class KafkasEndStoriesTest extends FrontStories {
             Requests.write(Entry.newBuilder().setRecords(batch(0).toBuilder().clearProducerId())));
     assertThat(reply.getStatus()).isEqualTo(Status.OUTCOME_UNKNOWN);
 
+    cut();
+    stage.check();
+  }
+
+  @Test
+  void batchesThatKafkaDeletesUnreadAreAcknowledgedAtTheirOffsets() {
+    front(Map.of());
+    List<Reply> replies = storeAndDeleteUnread(batch(0), batch(1));
+    scenario.runFor(2_000);
+
+    assertThat(replies).allMatch(Replies::isOk);
+    assertThat(replies)
+        .extracting(Reply::getOffset)
+        .containsExactly(log.committed().get(3).offset(), log.committed().get(4).offset());
+    assertGoesOnAfterDeletedBatches();
+  }
+
+  @Test
+  void inheritedBatchesThatKafkaHasDeletedUnreadDoNotHoldUpTheCut() {
+    front(Map.of());
+    storeAndDeleteUnread(batch(0), batch(1));
+    kafka.serveFetches(false);
+    Machine dead = depose(Machine::kill);
+    kafka.serveFetches(true);
+    dead.start();
+    cut();
+
+    assertGoesOnAfterDeletedBatches();
+  }
+
+  @Test
+  void aPlainBatchThatKafkaDeletesUnreadIsAcknowledged() {
+    front(Map.of());
+    List<Reply> replies = storeAndDeleteUnread(batch(0).toBuilder().clearProducerId().build());
+    scenario.runFor(2_000);
+
+    assertThat(replies).singleElement().matches(Replies::isOk);
+    assertThat(replies.getFirst().getOffset()).isEqualTo(log.committed().get(3).offset());
     cut();
     stage.check();
   }
@@ -270,6 +310,32 @@ class KafkasEndStoriesTest extends FrontStories {
     assertThat(compared.getKafkaEpochFrom()).isEqualTo(log.committed().get(3).end());
     assertThat(compared.getKafkaEpoch()).isEqualTo(log.committed().getLast().epoch());
     assertThat(compared.getOffset()).isEqualTo(log.committed().getLast().end());
+  }
+
+  /** The list is filled as the replies come. */
+  private List<Reply> storeAndDeleteUnread(Records... batches) {
+    scenario.runFor(8_000);
+    kafka.serveFetches(false);
+    scenario.runFor(500);
+    var replies = new ArrayList<Reply>();
+    Incarnation node = leader().process();
+    for (Records batch : batches) {
+      Request write = Requests.write(Entry.newBuilder().setRecords(batch));
+      node.run(() -> node.broker().call(partition, write, replies::add));
+    }
+    scenario.runUntil("they are stored", () -> log.committed().size() == 3 + batches.length);
+    log.expireBefore(Long.MAX_VALUE);
+    kafka.serveFetches(true);
+    return replies;
+  }
+
+  private void assertGoesOnAfterDeletedBatches() {
+    assertThat(send(0).getOffset()).isEqualTo(log.committed().get(3).offset());
+    assertThat(send(1).getOffset()).isEqualTo(log.committed().get(4).offset());
+    assertThat(send(2).getOffset()).isEqualTo(log.committed().get(4).end());
+    cut();
+    stage.check();
+    assertThat(log.committed()).hasSize(6);
   }
 
   /** Each in a batch of its own on Kafka. */
