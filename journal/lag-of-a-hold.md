@@ -36,10 +36,24 @@ And the last word is about the log's end, which a snapshot brings up to date. So
 A model tester then showed that [silence counted as good news](bugs/leaderless-hold-called-in-step.md). A sample now carries a digest of the terms that it measured, and counts only if the reader's routes give the same.
 A list of exceptions would miss a reader whose routes are older or newer than the sample, and a list of all terms is too long for every envelope. The price is that one lost term makes all of that node's partitions unknown.
 
+## Where it said too little
+
+The figures were estimates, and a burst made them too low. They are now upper bounds as of their sample.
+
+| Cause | Now |
+|---|---|
+| Writes between two marks were taken to be even, and the oldest marks were merged again and again | A standby that lacks one entry of a mark lacks all of it, from the sample before. The two closest marks are merged, which adds a 30th of the lag at most |
+| So were the writes of a chunk | A hole counts from its chunk's start, or from when the standby was last complete. In the story that is up to 4.7 s too much, of about 20 |
+| A relay counted from an entry's arrival, so a backlog that crossed at once became young | It counts from the leader's last word. What it finds also bounds the last word of the other standbys |
+| A leader vouched until it noticed that it had no quorum, which is late after a pause or among overloaded nodes | A quorum must have answered an envelope of the last half second, with no reset since it joined the term. A barrier for each partition would have cost messages |
+| A sample's lag stood still while the sample aged | The reader adds its age, and a node that begins to lag tells every peer at once |
+
+Counting the writes since the last sample was not chosen: with the period of 2.5 s of a very large node, a healthy hold would always seem to lag.
+
 ## What it cannot know
 
 - What a cluster acknowledged after its last word. The list says so, with that time.
 - Anything, once the survivors have restarted. Keeping the last word on disk would cost a write for each sample.
 - How much a standby lacked before the present leader or relay took over. Its lag is unknown until it has caught up with that point.
-- That a leader has lost its quorum, until the leader notices. A sample is also as old as the envelope that brought it.
+- The writes since the sample before the last. A sample that finds no lag is also as old as the envelope that brought it, and the count of records does not age.
 - The lag of consumer groups' shards and the catalog. Offsets are in the partitions, so they are covered.

@@ -27,7 +27,9 @@ With live writes at half of the link, a hold made deliveries wait 153 s. Nothing
 | A short queue for the standbys' credit | Credit returns after a sync, so a slow disk would pass for a full link |
 | Compress the whole answer on the transfer loop | `packs` would expand it and compress it again |
 
-## Results
+## Results of 0.11.0
+
+[Later changes and figures](using-a-long-link.md) have their own entry.
 
 `scripts/measure regions` on 20 Mbit/s, with three nodes on each side, 10 to 30 MB of random history in batches of up to 1 MB, and stock Java clients in the old region.
 All shared four cores of a busy machine with compilers and tests. Waits include the hold. Each figure is one run.
@@ -71,10 +73,7 @@ carry about 430 kB a second there, and each needed more. With `-1` the wait was 
 
 ## What is left
 
-- A short move takes longer than it did. In the model (`ShortOfRoomTest`: 20 MB over 10 Mbit/s at 80 ms), three seeds take 43, 48 and 46 s, against 33 to 35. After unrelated changes they took 48, 53 and 43 s, and once over 55. The start's trial takes 5 s, and the writes of that time add about 2.
-  The copy then overshoots, and leaves the link partly idle for 4 to 10 s. The order is not the cause: with `--copy-after` they take 45, 47 and 46 s, and a write waits up to 1.4 s.
-  Rising half as fast until the first fall gave 44, 44 and 44 s, and a quarter as fast 41, 44 and 45. Neither was kept. The test of 40 s is expected to fail, and only 80 s is demanded.
-- A pause discards the partitions that a plan which copies first has half copied, so they cross again. So do the reads under way when a leader changes, and all that a dead leader had alone.
+- The reads under way when a leader changes cross again, and so does all that a dead leader had alone.
 - If a leader's disk is low, each of its followers crosses for what the other does not have yet.
 - Nodes that are cut off from each other, but not from the other cluster, each take the limit for their own side.
 
