@@ -16,6 +16,8 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -350,6 +352,24 @@ class UnreadWritesTest extends OnFakeRealm {
     }
   }
 
+  /** The held batch waits for the asker's, whose node has a fast clock or saw its lead late. */
+  @Test
+  @ExpectedToFail(
+      value = "the times of two changes can disagree with their epochs",
+      withExceptions = TimeoutException.class)
+  void norByAnEarlierEpochOfTheHeldPartition() throws Exception {
+    try (var producer = newcomer()) {
+      lead(producer, 1, 6);
+      lead(producer, 2, 7);
+      sendAndAwaitQuestions(producer, 1);
+      producer.sendBytes(ByteBuffer.allocate(3).array());
+
+      var confirmed = ask(realm.fresh, 0, turnedAt(lastQuestion().getWriterTurnedAtMs() + 1));
+
+      assertThat(confirmed.get(8, TimeUnit.SECONDS)).isZero();
+    }
+  }
+
   @Test
   void aBacklogKeepsItsPlaceThoughItsPartitionComesBackBeforeItIsRead() throws Exception {
     try (var producer = newcomer()) {
@@ -394,6 +414,31 @@ class UnreadWritesTest extends OnFakeRealm {
 
       realm.await(() -> !questions.isEmpty());
       assertThat(realm.get(() -> realm.fresh.lastRequest).hasBarrier()).as("it waits").isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "what leaves the producer's socket after the return looks like a new batch",
+      withExceptions = AssertionError.class)
+  void soDoesThePartOfItThatHasNotArrivedByThen() throws Exception {
+    try (var producer = newcomer()) {
+      producer.call(Samples.produce(0, Samples.batch(1)), 8, ProduceResponseData.class);
+      lead(producer, 1, 6);
+      byte[] frame = frameOf(Samples.produce(0, Samples.batch(1)));
+      byte[] backlog = ByteBuffer.allocate(2 * frame.length).put(frame).put(frame).array();
+      producer.sendBytes(Arrays.copyOf(backlog, 20));
+      var endWhenConfirmed = ask(realm.fresh, "app", 0, 6);
+      Thread.sleep(1_000);
+      realm.reroute(Samples.TOPIC, 0, route -> route.setLeader(2).setLeaderEpoch(7));
+      realm.connections(realm.fresh);
+      realm.run(() -> realm.fresh.heldReplies = questions);
+
+      producer.sendBytes(Arrays.copyOfRange(backlog, 20, backlog.length));
+
+      realm.await(() -> questions.size() == 2);
+      realm.skipMs(1_000);
+      assertThat(endWhenConfirmed.get()).isEqualTo(3);
     }
   }
 
