@@ -208,18 +208,27 @@ class CreditStoriesTest extends OperatorStories {
     assertThat(status().wayBack().lag()).isEqualTo(new HoldLag(1, 0, 0, 0));
 
     Wires.Mend narrow = wires.narrow(realm.cluster(NEW), realm.cluster(OLD), HALF / 2);
+    RecordStore store = realm.machine(route().getStandbys().getNodes(0)).process().store();
+    long lackingBeforeHoles = 0;
     for (int i = 0; i < 10; i++) {
-      scenario.runFor(3_000);
-      RecordStore store = realm.machine(route().getStandbys().getNodes(0)).process().store();
-      long firstLacking = store.firstMissing(partition, acknowledged - 100L * 3 * (i + 1));
+      for (int step = 0; step < 30; step++) {
+        scenario.runFor(100);
+        long first = store.firstMissing(partition, 0);
+        if (store.firstHeld(partition, first) == Long.MAX_VALUE) {
+          lackingBeforeHoles = first;
+        }
+      }
+      long firstLacking = store.firstMissing(partition, 0);
       long lacking =
           LongStream.range(firstLacking, acknowledged)
               .filter(it -> store.firstMissing(partition, it) == it)
               .count();
       HoldLag lag = status().wayBack().lag();
       assertThat(lag.records()).isCloseTo(lacking, within(150 + lacking / 10));
-      // A hole counts from the start of its chunk, which is up to 5 s earlier here.
-      assertThat(lag.ms() - 10 * (acknowledged - firstLacking)).isBetween(0L, 5_000L);
+      // Samples are 500 ms apart. A hole may count from when the store last had none.
+      assertThat(lag.ms())
+          .isBetween(
+              10 * (acknowledged - firstLacking), 10 * (acknowledged - lackingBeforeHoles) + 600);
     }
     assertThat(loadNotes())
         .anyMatch(it -> it.matches("Standbys are \\d+ s and .* records behind.*"));

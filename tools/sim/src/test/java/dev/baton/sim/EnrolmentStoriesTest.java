@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.TopicAdmin;
@@ -14,6 +15,7 @@ import dev.baton.sim.kafka.TransactionalId;
 import dev.baton.sim.kafka.TransactionalProducer;
 import dev.baton.sim.world.Layout;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -83,10 +85,13 @@ class EnrolmentStoriesTest extends TransactionStories {
     producer.delayNextRequest(1_000);
     producer.send(LEDGER, ONE_RECORD, _ -> {});
     succeeds(producer::purgeAndAbort);
+    BooleanSupplier isEnrolled = sent(appending(Entry::hasBegin));
 
     producer.begin();
     succeeds(done -> producer.send(new TopicPartition("audit", 0), ONE_RECORD, done));
     scenario.runFor(2_000);
+    // The partition would doubt the batch too, which must not hide a wrong enrolment.
+    assertThat(isEnrolled.getAsBoolean()).isFalse();
     succeeds(done -> producer.end(COMMIT, done));
 
     assertThat(committedRecords()).isEmpty();
