@@ -19,7 +19,7 @@ while the first backlog is still being read. librdkafka's log showed four ways t
 
 **Rejected.** Ordering the holds by each node's own view of the routes. Two nodes can see two changes in opposite orders, and would then wait for each other for 48 s.
 
-**Cost.** A lead returns up to a minute later to a node with a backlog, in a drain too. Every 2 ms, each open question looks at each awaited connection with its client id, which can take a system call. With 2,000 questions and 40 connections, another client's request took 59 ms instead of 1.
+**Cost.** A lead returns up to a minute later to a node with a backlog, in a drain too. Every 50 ms, each open question looks at each awaited connection with its client id, which can take a system call. At first it did so every 2 ms. With 2,000 questions and 40 connections, the median request of another client then took 55 to 65 ms, and now takes 4 to 7.
 
 **What remains.** The partition can still go back to a node with a backlog, and batches that have not reached that node by then are overtaken. The logs of those runs show such a return.
 The fourth fix needs an open question. Probably there was none, as the leader in between had a backlog too, or the producer's metadata was seconds old. An election ignores it as well.

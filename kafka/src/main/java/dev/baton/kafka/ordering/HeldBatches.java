@@ -52,8 +52,9 @@ final class HeldBatches {
 
   /**
    * Whether each of the connection's held batches came by an earlier change of leader than an
-   * asker's. Batches that the asker must follow can then be unread behind them. Waiting for those
-   * closes no cycle, whatever the clocks' errors, since all nodes compare the same two times.
+   * asker's. Batches that the asker must follow can then be unread behind them. Such waits form no
+   * cycle by themselves, since all nodes compare the same two times. With a wait for an earlier
+   * epoch they can, if the times disagree with the epochs, and then end at their limit.
    */
   boolean areAllOlder(Client client, OptionalLong turnedAtMs) {
     long askersMs = turnedAtMs.orElse(Long.MIN_VALUE);

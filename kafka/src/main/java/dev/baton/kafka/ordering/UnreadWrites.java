@@ -39,6 +39,9 @@ public final class UnreadWrites {
    */
   private static final long DOUBTFUL_CHECKS = ProducerTraffic.CONFIRMATION_MS / TURN_MS;
 
+  /** A claim can cost a system call for each question and each connection with its client id. */
+  private static final long TURNS_PER_CLAIM = 25;
+
   /** Within the 30 s for which libraries other than librdkafka await an answer. */
   private static final long BACKLOG_MS = 25_000;
 
@@ -69,6 +72,7 @@ public final class UnreadWrites {
     final long untilMs;
     long checksLeft = DOUBTFUL_CHECKS;
     long turnsBehind;
+    long turnsAwaited;
     long settledAtMs = ClientProfile.NEVER;
 
     Backlog(Client client, Asker asker, List<Waiter> waiters) {
@@ -101,7 +105,7 @@ public final class UnreadWrites {
               && client.profile().usage().mayUse(asker.topic())
               && traffic.holdsOnlyOlder(client, asker.turnedAtMs())
               && nowMs < untilMs;
-      if (isWorthWaiting) {
+      if (isWorthWaiting && turnsAwaited++ % TURNS_PER_CLAIM == 0) {
         waiters.forEach(waiter -> waiter.stay().claim(client));
       }
       return !isWorthWaiting && checksLeft-- == 0;
