@@ -14,3 +14,5 @@ No node is stopped in that step. If that node fails or is out of reach, the comm
 
 **Open.** Status calls such a partition degraded until the seat is back, though all of its history has three copies.
 A loan records only the records' offset, so `Holes.precedeLeg` cannot tell a lane that began after it from one that an emptied disk has lost. It assumes the loss.
+
+**The first fix was incomplete.** It compared only the upgraded cluster's nodes. A model tester showed that the command can fail over to a linked cluster that is still old, and then halted at the last node. All clusters' nodes now count.

@@ -47,6 +47,22 @@ class UpgradeBetweenBuildsTest {
   }
 
   @Test
+  void alsoWhereTheCommandHasFailedOverToAnOlderCluster() {
+    var clusters =
+        List.of(
+            new RealmStatus.ClusterStatus(
+                "main", "segments", false, 1, List.of(node(1, newer, 14)), ""),
+            new RealmStatus.ClusterStatus(
+                "other", "segments", false, 2, List.of(node(2, older, 13)), ""));
+    var status = new RealmStatus(2, "serving", 13, clusters, 0, 0, 0, 0, 0, 0, List.of(), null);
+    older.on(AdminRoute.STATUS, new Answer(200, status));
+    older.on(AdminRoute.ADVANCE_UPGRADE, RENEWING, RENEWING, upgrade("halted", "renewing"));
+    newer.on(AdminRoute.ADVANCE_UPGRADE, RENEWING, FINISHED);
+
+    assertThat(run().exitCode()).isZero();
+  }
+
+  @Test
   void aNodeThatMayBeRestartingIsNotAsked() {
     older.on(AdminRoute.ADVANCE_UPGRADE, upgrade("running", "restarting"), FINISHED);
     List<String> asked = newer.on(AdminRoute.ADVANCE_UPGRADE, FINISHED);

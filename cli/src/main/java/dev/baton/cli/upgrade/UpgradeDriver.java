@@ -119,14 +119,13 @@ public final class UpgradeDriver {
 
   /**
    * A node before release 0.12.0 keeps a wave in "renewing" for copies that only the next step can
-   * bring, so a newer one is asked too. No node is stopped in that step. The command may have no
-   * way to that node's own address, which must not end the upgrade.
+   * bring, so a newer one of any cluster is asked too. No node is stopped in that step. The command
+   * may have no way to that node's own address, which must not end the upgrade.
    */
   private Optional<UpgradeStatus> askNewestBuild(boolean restarting, Consumer<String> onProgress) {
     try {
       List<NodeStatus> nodes =
           admin.client().status().clusters().stream()
-              .filter(cluster -> cluster.name().equals(request.cluster()))
               .flatMap(cluster -> cluster.nodes().stream())
               .filter(node -> node.stage().equals("serving"))
               .sorted(Comparator.comparingInt(NodeStatus::maxFeatureLevel))
