@@ -67,11 +67,13 @@ admin() {
   done
 }
 
-# await_status FILTER [SECONDS]
-await_status() {
-  local deadline=$((SECONDS + ${2:-180}))
-  until [[ $(admin /v1/status | jq "$1") == true ]]; do
-    ((SECONDS < deadline)) || fail "gave up waiting for $1: $(admin /v1/status | jq -c '.problems[:2]')"
+await_status() { await_answer /v1/status "$1" 180; }
+
+# await_answer PATH FILTER SECONDS
+await_answer() {
+  local deadline=$((SECONDS + $3))
+  until [[ $(admin "$1" | jq "$2") == true ]]; do
+    ((SECONDS < deadline)) || fail "gave up waiting for $2: $(admin /v1/status | jq -c '.problems[:2]')"
     sleep 0.2
   done
 }

@@ -29,6 +29,7 @@ job_handoffs() {
   finish_probe
 }
 
+# A drain ends when the node's leads have gone and its seats are lent.
 job_drain() {
   local since
   servers_up
@@ -36,9 +37,9 @@ job_drain() {
   start_load load "${probe[@]}" --planned "$@"
   begin load
   baton_local upgrade "$work/realm" --cluster old &
-  await_status 'any(.clusters[].nodes[]; .duty == "draining")'
+  await_answer /v1/upgrade '.step == "draining"' "$LIMIT_SECONDS"
   since=$EPOCHREALTIME
-  await_status 'all(.clusters[].nodes[]; .duty != "draining")' "$LIMIT_SECONDS"
+  await_answer /v1/upgrade '.step == "restarting"' "$LIMIT_SECONDS"
   echo "The first drain took $(seconds_since "$since") s"
   finish_probe
 }
