@@ -37,7 +37,7 @@ It shows no gain over the two quiet runs, and still misses 3 s. The compilers' o
 
 **It has a price.** With `PerMethodTrapLimit=0` the JVM gives up its intrinsic for `Unsafe.allocateInstance`, so each closure that captures a value is made by a native call.
 In a loop that only makes closures, one took 40 to 70 ns, against 4 to 10 with a limit of 1 or the default. In `share` on four cores, after a minute, those calls were 6.8% of the protocol loops and 1.1% of the client loops.
-A small named class avoids them. A limit of 1 would too, but lets a method be discarded once for a new branch, and has not been tried in a move. The limit of 0 [costs the loop a ninth](room-on-the-protocol-loop.md#the-jvms-flags).
+A small named class avoids them. A limit of 1 does too, but lets a method be discarded once for a new branch. It [cost a move nothing](cost-against-its-goals.md#three-settings), and the launcher now uses it. The limit of 0 [costs the loop a ninth](room-on-the-protocol-loop.md#the-jvms-flags).
 
 ## A target compiles while it waits
 

@@ -72,6 +72,8 @@ None keeps a p99 of 100 ms. With helpers, the client loops are the fullest threa
 
 0.9.0 allocated 16 to 18 KB for a message when it forked, as each stripe dropped its buffers beyond 128 KB and grew them again. It now keeps up to 1 MB, and allocates 5 to 6 KB.
 
+[Beside the peers' thread](cost-against-its-goals.md#the-highest-rate) the gain is smaller.
+
 ## Wrong guesses
 
 - **That the loop would shed what the helpers take on.** They took 8 to 14 µs, and it shed 1 to 6. It still has the sockets, `Calls` and the publishing.

@@ -45,7 +45,7 @@ A healthy source then carried 25,000 a second at a mean wait of 90 ms. A lone re
 | Those limits at 1, and not 0 | 31.8 | 29.3 |
 | `MaxInlineLevel=9` | 39.8 | 40.2 |
 
-So most of the price of [those flags](compilers-in-a-move.md) is compiling every branch, and not inlining less. A limit of 1 lets a move discard a busy method once, and has not been tried in one.
+So most of the price of [those flags](compilers-in-a-move.md) is compiling every branch, and not inlining less. A limit of 1 lets a move discard a busy method once, and [has since been chosen](cost-against-its-goals.md#three-settings).
 
 ## What bounds three nodes
 
