@@ -3,8 +3,8 @@
 **Question.** What has the work on the data path gained since 0.8.0 (ba7aa10a), and do three of its settings hold on a quiet machine?
 
 **Method.** `scripts/measure` with trained builds, on otherwise idle 32-core AMD EPYC virtual machines. Every run is listed. Both builds had the same load program, and all runs passed its checks.
-The large loads took turns. The small ones ran side by side, each on cores of its own. The commits are 0e6a2e45 for a message, fb556dc7 for the later rates and the settings, 4554f739 for batches and counts, and c0c46a84 for the drain.
-The host stole at most 0.15 cores, except in one run of `handoffs`, where it stole 0.3.
+The large loads took turns. The small ones ran side by side, each on cores of its own. The commits are 0e6a2e45 for a message, fb556dc7 for the later rates and the settings, 4554f739 for batches and counts, and c0c46a84 for the drain and the rate of 180,000.
+The host stole at most 0.15 cores, except in one run of `handoffs`, with 0.3, and in `drain`, with 0.7 to 1.2.
 
 ## A message
 
@@ -31,17 +31,18 @@ The CPU's gain is within the runs' spread. In the middle run, in user + system Â
 | Build | A second | Acknowledgement p99, ms | p50 | Busiest protocol loop, % | Server CPU, Âµs |
 |---|--:|---|---|---|---|
 | 0.8.0 | 160,000 | 62, 99, 83 | 21, 37, 28 | 89, 95, 94 | 55, 57, 57 |
-@180@| Now | 200,000 | 173, 238, 212 | 64, 81, 63 | 96, 98, 94 | 48, 51, 49 |
+| Now | 180,000 | 180, 115 | 41, 33 | 95, 95 | 55, 53 |
+| Now | 200,000 | 173, 238, 212 | 64, 81, 63 | 96, 98, 94 | 48, 51, 49 |
 | As on six cores | 200,000 | 219, 168, 194 | 82, 56, 69 | 95, 93, 95 | 61, 52, 54 |
 | Forked | 200,000 | 213, 123, 121 | 67, 45, 52 | 89, 86, 87 | 68, 67, 65 |
 | As on six cores | 240,000 | 234, 308, 325 | 78, 92, 63 | 96, 98, 95 | 45, 46, 45 |
 | Forked | 240,000 | 207, 202, 515 | 69, 77, 106 | 88, 88, 89 | 57, 56, 57 |
 
-One and a half times 0.8.0's rate is at least 240,000 here, within 100 ms. **It is missed, and 200,000 is not reached.** The protocol loop is what is short. It never waited for a core over 2% of the time.
+One and a half times 0.8.0's rate is at least 240,000 here, within 100 ms. **It is missed, and no gain is shown:** two runs at 180,000 did not keep that either. The protocol loop is what is short. It never waited for a core over 2% of the time.
 
 ## Batches, commits and counts
 
-The data were in memory. Batches had ten cores for servers and load, commits and rations five or six, and the other jobs eight, with `OLD_NODES=4 NEW_NODES=4` and heaps of 1 GB, or 1.5 at 100,000 partitions.
+The data were in memory, and only the rations were meant to be short. Batches had ten cores for servers and load, commits and rations five or six, and the other jobs eight, with `OLD_NODES=4 NEW_NODES=4` and heaps of 1 GB, or 1.5 at 100,000 partitions.
 
 | Job | Kafka | 0.8.0 | Now | Required | |
 |---|---|---|---|---|---|
@@ -52,7 +53,8 @@ The data were in memory. Batches had ten cores for servers and load, commits and
 | `handoffs` at 24,000: CPU for each, ms | | 7.8 | 9.4, 7.5, 7.5 | 4 | **Missed** |
 | The move's time, s | | 78 | 45, 37, 35 | | |
 | At 100,000, which took 174 s | | | 9.5 | 4 | **Missed** |
-@drain@| `pause` at 100,000: worst write, s | | 8.3 | 3.14, 3.06, 2.5, 2.2 | 3 | **Missed in two of four** |
+| `drain` at 24,000, s | | 217 | 17, 16, 16 | 45 | Met |
+| `pause` at 100,000: worst write, s | | 8.3 | 3.14, 3.06, 2.5, 2.2 | 3 | **Missed in two of four** |
 
 A handoff's figure is all the nodes' CPU during the move, with their timers and a probe, and without the compilers. In `pause` the late writes were those of three partitions and of one. They were not traced.
 
