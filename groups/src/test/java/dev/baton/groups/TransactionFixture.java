@@ -47,10 +47,16 @@ abstract class TransactionFixture {
 
   /** Asks as a partition does in which the transaction stays open. */
   Reply resolve(FakeShard.Term term, Transaction transaction, int index) {
-    var question =
-        Request.Resolve.newBuilder()
-            .setTransaction(transaction)
-            .setPartition(new PartitionId(orders.getNumber(), index).packed());
+    return resolve(term, question(transaction, index));
+  }
+
+  Request.Resolve.Builder question(Transaction transaction, int index) {
+    return Request.Resolve.newBuilder()
+        .setTransaction(transaction)
+        .setPartition(new PartitionId(orders.getNumber(), index).packed());
+  }
+
+  Reply resolve(FakeShard.Term term, Request.Resolve.Builder question) {
     var reply = new CompletableFuture<Reply>();
     term.coordinator.resolve(question.build(), reply::complete);
     return client.await(reply);

@@ -12,6 +12,7 @@ import dev.baton.groups.shard.ShardLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -251,6 +252,22 @@ class TransactionTest extends TransactionFixture {
     assertThat(marker.getCommit()).isFalse();
   }
 
+  /** An early release kept only the last marker in a row, and no runs of commits. */
+  @Test
+  void aLostCommitIsRepeatedFromARowOfAnEarlyRelease() {
+    var producer = start(true);
+    Transaction name = producer.name();
+    succeeds(producer.add(orders, 0));
+    succeeds(producer.commit());
+    assertThat(outcomes(0)).containsExactly(true);
+    changeRow(producer, row -> row.clearCommits().clearOwed());
+
+    Marker marker = resolve(shard.current(), question(name, 0).setBeforeLoss(true)).getMarker();
+
+    assertThat(marker.getTransaction()).isEqualTo(name);
+    assertThat(marker.getCommit()).isTrue();
+  }
+
   @Test
   void aDeposedCoordinatorNeitherAbortsNorFences() {
     var producer = start(true).on(Connection.ofJava(realm.two));
@@ -405,12 +422,17 @@ class TransactionTest extends TransactionFixture {
   private TransactionalProducer inLastEpoch() {
     var producer = start(true);
     producer.epoch = Short.MAX_VALUE - 1;
-    ByteString key = TransactionRows.IDS_PREFIX.concat(ByteString.copyFromUtf8(producer.id));
-    var row = ShardLog.parse(TransactionRow.parser(), shard.state.get(key)).toBuilder();
-    row.getProducerBuilder().setEpoch(producer.epoch);
-    shard.state.put(key, row.build().toByteString());
-    shard.handOff(realm.one);
+    changeRow(producer, row -> row.getProducerBuilder().setEpoch(producer.epoch));
     succeeds(producer.add(orders, 0));
     return producer;
+  }
+
+  /** A new coordinator then reads it. */
+  private void changeRow(TransactionalProducer producer, Consumer<TransactionRow.Builder> change) {
+    ByteString key = TransactionRows.IDS_PREFIX.concat(ByteString.copyFromUtf8(producer.id));
+    var row = ShardLog.parse(TransactionRow.parser(), shard.state.get(key)).toBuilder();
+    change.accept(row);
+    shard.state.put(key, row.build().toByteString());
+    shard.handOff(realm.one);
   }
 }

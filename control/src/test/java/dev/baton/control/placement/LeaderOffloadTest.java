@@ -6,9 +6,12 @@ import dev.baton.core.leg.LinkResets;
 import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.leg.ReplicaListener;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Queues;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,6 +25,22 @@ class LeaderOffloadTest {
   })
   void aNodeIsOverloadedIfItsWritesWaitLongAndItsLoopOrLinkHasNoRoom(
       int turnMs, boolean outOfPackets, int waitMs, boolean overloaded) {
+    assertThat(becomesOverloaded(turnMs, waitMs, state -> state.setOutOfPackets(outOfPackets)))
+        .isEqualTo(overloaded);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 1200, true", "100, 200, false", "10, 1200, false"})
+  void orIfItsDiskHasNone(int diskPercent, int waitMs, boolean overloaded) {
+    var queues = Queues.newBuilder().setDiskPercent(diskPercent);
+
+    assertThat(
+            becomesOverloaded(10, waitMs, state -> state.setQueues(queues).setUsualQueues(queues)))
+        .isEqualTo(overloaded);
+  }
+
+  private static boolean becomesOverloaded(
+      int turnMs, int waitMs, UnaryOperator<NodeState.Builder> change) {
     var realm = new TestRealm();
     TestNode node = realm.start(1);
     realm.start(2);
@@ -40,10 +59,10 @@ class LeaderOffloadTest {
       realm.scheduler.stall(turnMs);
       realm.scheduler.runFor(0);
       var directory = node.host.directory();
-      directory.setNodeState(directory.nodeState().toBuilder().setOutOfPackets(outOfPackets));
+      directory.setNodeState(change.apply(directory.nodeState().toBuilder()));
       offload.onWait(waitMs);
     }
 
-    assertThat(node.host.directory().nodeState().getOverloaded()).isEqualTo(overloaded);
+    return node.host.directory().nodeState().getOverloaded();
   }
 }

@@ -29,6 +29,7 @@ import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Suspect;
+import dev.baton.core.route.RouteTable;
 import dev.baton.core.testing.Samples;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
@@ -160,6 +161,21 @@ class CallsTest {
   }
 
   @Test
+  void aPlainBatchWaitsForThoseThatWentToAnEarlierTermOfTheSameLeader() {
+    routeTo(2, 1);
+    call(idempotent(1).clearProducerId());
+    call(idempotent(2).clearProducerId());
+    RouteTable routes = caller.host.routes();
+    routes.offer(routes.get(PARTITION).toBuilder().setVersion(3).setLeaderEpoch(2).build());
+    call(idempotent(3).clearProducerId());
+    realm.scheduler.runFor(10);
+    assertThat(sequencesAt(two)).containsExactly(1, 2);
+
+    answerAll(two, Status.OK);
+    assertThat(sequencesAt(two)).containsExactly(1, 2, 3);
+  }
+
+  @Test
   void aCallThatMayHaveRunIsNeverSaidToHaveHadNoEffect() {
     routeTo(2, 1);
     call(idempotent(1));
@@ -256,7 +272,10 @@ class CallsTest {
   private void answerAll(TestNode leader, Status status) {
     for (PeerMessage message : leader.received) {
       Answer.Builder answer =
-          Answer.newBuilder().setId(message.getCall().getId()).setReply(Replies.of(status));
+          Answer.newBuilder()
+              .setId(message.getCall().getId())
+              .setNumber(message.getCall().getNumber())
+              .setReply(Replies.of(status));
       leader.host.peers().send(1, PeerMessage.newBuilder().setAnswer(answer).build());
     }
     realm.scheduler.runFor(10);

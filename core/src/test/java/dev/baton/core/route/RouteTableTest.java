@@ -10,6 +10,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,20 @@ class RouteTableTest {
     assertThat(crowd).allMatch(node -> routesTold(node) == 0);
     realm.scheduler.runFor(100);
     assertThat(crowd).allMatch(node -> routesTold(node) == 1);
+  }
+
+  @Test
+  void anEarlierRouteNeitherReplacesALaterOneNorReachesAListener() {
+    RouteTable routes = nodes.getFirst().host.routes();
+    var heard = new ArrayList<Route>();
+    routes.onChange(heard::add);
+    Route later = route(0).toBuilder().setVersion(2).build();
+
+    routes.offer(later);
+    routes.offer(later.toBuilder().setVersion(1).build());
+
+    assertThat(routes.all()).containsExactly(later);
+    assertThat(heard).containsExactly(later);
   }
 
   private static long routesTold(TestNode node) {
