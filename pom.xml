@@ -208,7 +208,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- The last flag: see journal/bugs/impossible-null-in-a-frame.md. -->
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges</argLine>
           <!-- Many tests wait for timers, and later modules wait for them. -->
           <forkCount>0.125C</forkCount>
         </configuration>

@@ -71,6 +71,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [The history copy](copy-rate.md): where its time goes.
 - [Pacing background work](background-pace.md) by the queues at the loop, the disk and the link.
 - [The link between regions](regions.md): one limit for all nodes, and history that crosses once.
+- [Using a long link](using-a-long-link.md): fully, and within its limit.
 - [A plan that measures](a-plan-that-measures.md): trying the link and the disks, and the time that follows.
 - [The lag of a hold](lag-of-a-hold.md): what the status and `abandon` can know of standbys.
 - [History written once](history-written-once.md), and checked once.
@@ -89,6 +90,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Admission on an overloaded node](admission.md): bounding the work that clients hand to the protocol loop.
 - [What the new flow control replaced](what-the-redesign-replaced.md): four rules, and the count of classes and constants.
 - [Short of room, measured](short-of-room-measured.md): every run on rationed nodes, beside what is required.
+- [Short of room, measured again](short-of-room-measured-again.md): where each miss began.
 - [Kills and surges on full disks](kills-and-surges-on-full-disks.md): what the model had wrong, and what is left.
 - [Credit](credit.md): a short node slows all who feed it, and live writes come first.
 - [An outage among many partitions](an-outage-among-many-partitions.md): elections, renewals and timers at 100,000.
@@ -141,6 +143,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [A cheaper batch](a-cheaper-batch.md): overlapping cache misses, fewer syncs, and what sets the p99.
 - [The beat between peers](peer-pacing.md): fewer packets as queues grow.
 - [The data path, measured](the-data-path-measured.md): its roofline, and what each setting gained.
+- [Cost against its goals](cost-against-its-goals.md): three runs of each, and what each miss rests on.
 - [The Kafka layer on the client loops](the-mirror.md): the mirror, a leaner log, and the collapse under overload.
 - [Figures of earlier releases](figures-of-earlier-releases.md): costs, moves and storms on one machine, up to feature level 6.
 - [Figures of the first release](figures-of-the-first-release.md): moves, failures and Kafka, as measured at 0.1.0.

@@ -75,3 +75,53 @@ Twelve sources, of which two are made weak, are the fewest at which most partiti
 
 **Questions.** The upgrade has changed, and has only run in the model since. Does it end on a real network, and does a tenth keep 3 s at the reference rate for a node, 150,000 a second on six sources?
 If so, the full size runs the whole timetable at 900,000, which no smaller realm can stand for: its way back, faults, `retire` and upgrade have never ended there. Last, does it carry 1,500,000?
+
+**Answers.** The timetable ends at a tenth, and misses 3 s there. At the full size nothing kept 3 s, at 900,000 or at 600,000, and neither did the controls. So 1,500,000 was not tried.
+The way back ended at 600,000, and the move with faults ran for the first time. `retire` and the upgrade did not fit the budget. These runs took 806 core-hours, all on one build (77590f1b), with heaps of 3 GiB.
+
+Waits are in seconds. "Good hosts" are the load hosts that lost under 10% of their cores: 4 of 8, 26 of 54 and 19 of 54.
+
+| Run | Step | Seconds | Worst wait | On good hosts | First over 3 s, in second | Nodes that lost over 20% |
+|---|---|--:|--:|--:|--:|--:|
+| A tenth, 150,000 | Control | 40 | 1.4 | 1.1 | | 1 |
+| | Move | 119 | 4.2 | 3.3 | 52 | 4 |
+| | Back | 75 | 2.2 | 1.9 | | 6 |
+| | Forward, with faults | 215 | 18.2 | 18.1 | 249 | 6 |
+| | Retire | 19 | 0.8 | 0.8 | | 3 |
+| | Upgrade | 333 | 6.9 | 4.3 | 481 | |
+| Full, 900,000 | Control | 40 | 14.6 | 7.1 | 0 | 17 |
+| | Move | 421 | 26.7 | 17.2 | 40 | 37 |
+| | Back, stopped | 267 | 51.7 | 51.7 | 461 | 42 |
+| Full, 600,000 | Control | 40 | 13.3 | 4.1 | 1 | 33 |
+| | Move | 295 | 14.9 | 8.6 | 45 | 42 |
+| | Back | 436 | 55.8 | 14.9 | 335 | 44 |
+| | Forward, with faults, stopped | 417 | 94.5 | 18.4 | 771 | 38 |
+
+The runs sent 130, 713 and 735 million messages, with no failed send or rebalance, and every host finished its checks. Asynchronous commits failed about 1,500, 3,300 and 2,300 times.
+
+**One check failed.** At 600,000, retention overtook three groups, for 191 offsets in all. Those offsets were acknowledged and never read, so they are unchecked, and `verify` found the partitions intact.
+All were on one load host, which lost 45% of its cores and sent 586,000 segments again. It alone had the 94.5 s: without it that step's worst is 18.8.
+
+### Where the waits began
+
+CPU was short in each case, as hosts had taken it.
+
+| Wait | Node | Its host took |
+|---|---|---|
+| A tenth's move, in its storm | 1005 | 51% |
+| A tenth's upgrade, 12 s in, while a zone was out | 2003 | 38% |
+| The control at 900,000, from its first second | 1037, 1031 and 1034 | 49 to 58% |
+| The control at 600,000, from its first second | 1011, 1031, 1037 and 1010 | 50 to 66% |
+
+Weak machines were often neighbours, such as 1030 to 1037. Replicas are placed on a ring, so their leaders probably lacked healthy heirs.
+
+### What is left
+
+1. **A release waits for a node that cannot follow.** At 600,000 all partitions had gone back within 165 s, and the rest of the 436 s went on members that were out of sync, above all on 1031.
+   In the last step, 780 waited for 2076, which lost two thirds of its cores for over five minutes and took six snapshots a second. They were released within 10 s of resuming with no load.
+   Such a member should be replaced, as a dead one is. It is not, since it still answers.
+2. **A full leader goes on feeding its standbys.** In the way back at 900,000, the sources' loops went from 54% busy in the control to 73%, and waited for a core for 13% more. Writes waited on 56 nodes, while the sources sent 739 MB/s to the standbys.
+   Credit asks only whether the receiver has room. The next thing to try is that an overloaded leader leaves its standbys behind. It was found too late to try on machines.
+3. **[The log's room](the-way-back.md)** took the way back's snapshots from over 2,000 a second to 400 to 1,100. The two runs had different hosts.
+
+**Our mistake:** the step's limit and the budget were planned on the twelve nodes' times. At five times the size there is always a node that is weak for minutes, and each step waited for one.

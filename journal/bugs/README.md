@@ -21,6 +21,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A batch that went wrong on its way to a disk was served](W10-damaged-batch-served.md)
 - [A batch whose scheduled times were past was told no append time](past-batch-has-no-append-time.md)
 - [A broker left out of Metadata broke idempotent kafkajs](kafkajs-unlisted-broker-fails-sends.md)
+- [A buffer that had just been used was null](impossible-null-in-a-frame.md)
 - [A burst among nodes that all lack packets was taken for a choked link](burst-taken-for-choked-link.md)
 - [A burst that crossed a close was stored in reverse](burst-crosses-close.md)
 - [A busy partition never moved onto slow disks](flapping-target-prevents-handoff.md)
