@@ -19,6 +19,8 @@ import dev.baton.sim.world.Wires;
 import dev.baton.storage.simulated.MemoryDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Histories that break a protocol which lacks one of the less obvious safety rules. */
 class CounterexamplesTest extends Stories {
@@ -98,8 +100,9 @@ class CounterexamplesTest extends Stories {
     scenario.recover();
   }
 
-  @Test
-  void allMembersOfAReleasedLegComeBackOnOldDisksAndTheFloorKeepsThemOut() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void allMembersOfAReleasedLegComeBackOnOldDisksAndTheFloorKeepsThemOut(boolean allRestart) {
     start(7, 3, 14);
     scenario.recover();
     List<Integer> control = Routes.nodes(scenario.route(PartitionId.control(OLD)).getLeg());
@@ -118,10 +121,13 @@ class CounterexamplesTest extends Stories {
     realm.wires().cut(realm.cluster(OLD), realm.cluster(NEW));
     // Or their neighbours would tell them of the new leg, and the floor would not be needed.
     realm.wires().drop((_, _, message) -> message.hasRouteRequest());
+    // A neighbour that has seen their disks further on keeps them out too, until it restarts.
+    List<Machine> restarted = allRestart ? realm.cluster(OLD) : members;
+    restarted.forEach(Machine::powerOff);
     for (int i = 0; i < members.size(); i++) {
       members.get(i).restore(backups.get(i));
     }
-    members.forEach(Machine::start);
+    restarted.forEach(Machine::start);
     scenario.runFor(10_000);
 
     // They all have the old leg. Had they elected a leader, its Open would have forked the log.
