@@ -7,7 +7,7 @@ These are open, but too rare or too small for [the known issues](../../docs/know
 | When | What happens |
 |---|---|
 | A member lags because it is short of room, and another member of its partition dies | Writes [wait until it has caught up](../credit.md), which is up to 32 MiB for each partition. While it lags, new records have two copies. A [planned stop waits for it](stop-leaves-a-lagging-quorum.md), so an upgrade halts if it never catches up |
-| A node restarts among 24,000 partitions | The realm [takes 50 s](../moves-round-weak-nodes.md#a-node-is-away-for-8-s) to be as before, though writes wait under 2 s |
+| A node restarts among 24,000 partitions | The realm [takes 40 to 47 s](../short-of-room-measured-again.md#the-other-rows) to be as before, though writes wait under 2 s |
 | The load is more than the disks can take | Each node gets an even share, but its rate swings with each checkpoint, and the backlog [takes longer to clear](../credit.md) than the disks would need |
 | A Java consumer stays 150 ms away, and needs over 430 kB a second from one node | It [falls behind](../using-a-long-link.md#what-misses), by 9 to 14 s. With a larger `receive.buffer.bytes`, it has waited 3 to 6 s |
 | A move that copies first is paused | Its half-copied partitions are not balanced until it resumes |
