@@ -245,6 +245,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A slow member stalled a topic with a raised `min.insync.replicas` for as long as it was slow](slow-member-keeps-needed-seat.md)
 - [A snapshot beside an emptied disk still made a quorum](snapshot-and-blank-disk-lose-silently.md)
 - [A source that gave no count hid its partitions from the check of the target's heaps](silent-source-opens-heap-gate.md)
+- [A stand-in was released while its owner had a garbled batch](stand-in-released-beside-garbled-owner.md)
 - [A start on too small a heap set a damaged journal aside without saving its records](small-heap-start-drops-salvage.md)
 - [A starved node made kafkajs report success for dropped messages](starved-node-drops-kafkajs-send.md)
 - [A static member with no rebalance timeout flooded the log](static-member-floods-log.md)
