@@ -70,7 +70,7 @@ The histories are larger than in the runs of 0.11.0, so the use is not comparabl
 - **The plan at half of the link.** The history was 25 MB when the plan counted it, and about 37 MB at the start, by the bytes that crossed: the trials of the plan and the start take some 15 s of writes. The rest is the rate, 0.43 MB/s for 0.58, which is a small difference of two large figures.
 - **The plan for JSON under a limit** said 19 s for 32 to 34. Its samples left out large batches, and the newest of those cross uncompressed. Samples now include them, which was not measured again.
 - **With librdkafka and 150 MB, on nodes that are short of CPU,** writes waited 7.9 and 3.3 s. In both runs nodes named each other as short of CPU, and there were 85 and 115 elections. A third run, in which none did, waited 1.7 s, and 0.11.0 waited 1.6 s in such a run.
-  Why those elections were held is not traced, and 0.11.0 was not run on cores as full.
+  Why those elections were held is not traced, and 0.11.0 was not run on cores as full. Two later runs on full cores waited 3.4 and 4.2 s. Side by side on a quieter machine, this build waited 1.4 and 1.6 s, and 0.11.0 waited 1.1 and 1.4.
 
 ## A fault of the emulated link
 

@@ -1,6 +1,6 @@
 # A stand-in was released while its owner had a garbled batch
 
-**Found by** seed 2218063 on 9eff290c, one of over 24,000. `ReleasedHistoryIsRight` failed. **It is open, and has no test.**
+**Found by** seed 2218063 on 9eff290c, one of 28,000. `ReleasedHistoryIsRight` failed. **It is open, and has no test.**
 
 **What the trace shows.** Node 1 lent its seat to node 4, and restarted with no state. Just after its snapshot it stored the partition's first batch, which the disk garbled. That was probably a record that it had set aside and took back.
 It then got its seat again. A release reads no chunk from before the loan, since stand-ins never have those, so node 4 was let go. The other two members had good copies, and nothing was lost.
